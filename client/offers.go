@@ -9,6 +9,7 @@ import (
 // An Offer is an unfilled request, with the units that it could have.
 type Offer struct {
 	Unfilled
+	Note      string        `json:"note,omitzero" doc:"The crew's note. Only the first 100 urgent requests have it, but any book takes it over."`
 	Units     []OfferedUnit `json:"units" doc:"Empty if nothing as capable is free within reach, or if the request may be filled already."`
 	KeepsRest bool          `json:"keeps_rest,omitzero" doc:"The unit that it wanted is free for most of the time. It would keep that, and have another in the gap."`
 	Gaps      []Gap         `json:"gaps,omitempty" doc:"Only with gaps=true: the times for which it would have nothing. They are not listed as unfilled afterwards."`

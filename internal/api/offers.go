@@ -18,6 +18,7 @@ import (
 const (
 	// offersMax is the most requests that one answer looks at. If there are more, it says so.
 	offersMax    = 50_000
+	notesMax     = 100     // each takes a look at the log
 	reachDefault = 100_000 // metres
 )
 
@@ -80,6 +81,7 @@ func (rd *reader) listOffers(c *call) (any, error) {
 	var requests []state.Unfilled
 	var mayBeFilledBy [][]client.Booking
 	var stock *fill.Stock
+	var noted []string // for each of the first requests, while they are urgent: the write that has its note
 	// A request that may have its unit already gets an offer only if it is asked for by name.
 	inDoubt := func(i int) bool { return len(mayBeFilledBy[i]) > 0 && asked.request == "" }
 	err := rd.read(c, func(view state.Reader) {
@@ -90,6 +92,10 @@ func (rd *reader) listOffers(c *call) (any, error) {
 			if mayBeFilledBy[i], open[i] = bookingsNamed(view, doubles.MayFill(&requests[i]), asked.terms.Now), &requests[i]; inDoubt(i) {
 				open[i] = new(state.Unfilled)
 			}
+		}
+		for noted = nil; len(noted) < min(len(requests), notesMax) && requests[len(noted)].Urgent; {
+			row, _ := view.Row(requests[len(noted)].Booking)
+			noted = append(noted, row.Noted)
 		}
 		stock = fill.Take(view, open, asked.terms)
 	})
@@ -104,7 +110,10 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		}
 		if *count++; *count <= asked.most {
 			offer := offerOf(&requests[i], &offers[i], c.caller.Name)
-			offer.MayBeFilledBy = mayBeFilledBy[i]
+			if offer.MayBeFilledBy = mayBeFilledBy[i]; i < len(noted) {
+				record, _ := rd.node.Result(noWait, &c.session, c.query.view, noted[i]) // the offer is worth having without it
+				offer.Note = record.Note
+			}
 			answer.Offers = append(answer.Offers, offer)
 		}
 	}

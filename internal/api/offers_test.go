@@ -49,7 +49,9 @@ func TestEachUnitIsOfferedOnceAndUrgentRequestsComeFirst(t *testing.T) {
 	s, ctx := newVoter(t), t.Context()
 	s.commit(put("far", 46), book("x:1", "T-1", 0, 24), numbered("a:1", "T-1", 1, 5, "ana", "Cedar", "E-1"), numbered("a:2", "T-1", 2, 5, "ana", "Cedar", "E-2"),
 		numbered("a:3", "T-1", 5, 6, "ben", "Pine", "E-3"))
-	must(s.Submit(ctx, numbered("a:4", "T-1", 3, 5, "ben", "Pine", "E-4"), final, client.Urgent()))
+	urgent := numbered("a:4", "T-1", 3, 5, "ben", "Pine", "E-4")
+	urgent.Book.Note = "lives at risk"
+	must(s.Submit(ctx, urgent, final, client.Urgent()))
 	s.commit(client.Write{Move: &client.Move{Resource: "T-1", Lat: 46, Lon: -121.31}}) // the crews stay where they asked
 	same(t, s.offered(client.OfferTerms{}), []string{"E-4: T-2 3-5 1km", "E-1: T-3 1-5 2km", "E-2:", "E-3: T-2 5-6 1km"})
 	same(t, s.offered(client.OfferTerms{WithinKM: new(300.0)})[2], "E-2: far 2-5 221km")
@@ -62,6 +64,7 @@ func TestEachUnitIsOfferedOnceAndUrgentRequestsComeFirst(t *testing.T) {
 
 	// Two dispatchers take the same offers at once, and one of them repeats that.
 	offers := must(s.Offers(ctx, client.OfferTerms{})).Offers
+	same(t, offers[0].Note, urgent.Book.Note)
 	var both sync.WaitGroup
 	for range 2 {
 		both.Go(func() {

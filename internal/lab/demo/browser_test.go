@@ -210,6 +210,16 @@ func (b tab) book(unit, crew string) {
 	b.send()
 }
 
+// expectOnScreen checks that at least so many elements are wholly in sight without scrolling.
+func (b tab) expectOnScreen(selector string, least int) {
+	b.t.Helper()
+	got := b.page.MustEval(`(selector) => [...document.querySelectorAll(selector)]
+		.filter((e) => e.checkVisibility() && e.getBoundingClientRect().bottom + scrollY <= innerHeight).length`, selector).Int()
+	if got < least {
+		b.t.Errorf("%d of %s are on the first screen of a %s, want %d", got, selector, b.screen.name, least)
+	}
+}
+
 // inspect checks at both sizes that nothing sticks out and that axe-core finds nothing, and takes
 // the pictures if asked to.
 func (b tab) inspect(name string) {
@@ -235,6 +245,7 @@ func (b tab) inspect(name string) {
 			}
 		}
 		if *screenshots != "" {
+			b.page.MustScreenshot(filepath.Join(*screenshots, name+"-"+size.name+"-first.png"))
 			b.page.MustScreenshotFullPage(filepath.Join(*screenshots, name+"-"+size.name+".png"))
 		}
 	}

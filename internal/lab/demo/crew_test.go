@@ -38,7 +38,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	r.write(engine, engineLaptop, blind...)
 	r.write(hotshots, office, rivals...)
 	crew.sees("#mine .card.tentative", "T-14")
-	crew.sees("#banner", "Cut off.*183 writes are waiting")
+	crew.sees("#banner", "Cut off.*183 updates are waiting")
 
 	// The link comes back too slow for another crew's backlog, until the page has shown the progress.
 	var bulk []client.Write
@@ -48,7 +48,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	r.write(hotshots, engineLaptop, bulk...)
 	r.ok(r.lab.SetLink(cutCamp, link.Profile{RoundTrip: 50 * time.Millisecond, UpBits: 40_000}))
 	r.ok(r.lab.Heal(cutCamp))
-	crew.sees("#banner", "Catching up.*writes to send")
+	crew.sees("#banner", "Catching up.*updates to send")
 	crew.sees("#banner progress", "")
 	r.ok(r.lab.SetLink(cutCamp, must(link.Named("leo"))))
 	const summary = `^Your bookings have changed: 12 lost, 171 moved, 5 start within 12 hours\.`
@@ -63,6 +63,8 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	if n := phone.page.MustEval(`() => performance.getEntriesByType('resource').filter((r) => /\/v1\/(changes|writes|bookings\/|timeline)/.test(r.name)).length`).Int(); n > 3 {
 		t.Errorf("the changes took %d requests", n)
 	}
+	phone.sees("#next", "^Next: T-22")
+	phone.expectOnScreen("#next, #summary, #change-list li:first-child button", 5)
 	phone.inspect("return")
 
 	phone.pressLike("^Rebook with T-22")

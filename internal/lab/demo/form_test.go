@@ -38,7 +38,7 @@ func TestAChangeKeepsTheFallbacksOrSaysThatItHasNone(t *testing.T) {
 	crew.enter("#words [name=note]", "meet at the gate")
 	crew.send()
 	crew.sees("#mine .card.final", "T-31")
-	crew.press("Note")
+	crew.press("Details")
 	crew.sees("dialog", "meet at the gate")
 	crew.press("Close")
 

@@ -53,7 +53,7 @@ func TestClashInBrowser(t *testing.T) {
 	crew.sees("#mine .card.tentative", "Tentative[^]*T-14")
 	rivals.book("T-14", "Hotshots 7")
 	rivals.sees("#mine .card.final", "Final[^]*T-14")
-	crew.sees("#banner", "Cut off since .* 1 write is waiting. Another machine has a copy")
+	crew.sees("#banner", "Cut off since .* 1 update is waiting. Another machine has a copy")
 	crew.inspect("cut-off")
 
 	crew.press("Board")
@@ -120,5 +120,5 @@ func TestClashInBrowser(t *testing.T) {
 	crew.press("Cut camp-1")
 	crew.sees("button", "Heal camp-1")
 	crew.book("T-41", "Engine 41")
-	crew.sees("#banner", "1 write is waiting. No other machine has confirmed a copy")
+	crew.sees("#banner", "1 update is waiting. No other machine has confirmed a copy")
 }

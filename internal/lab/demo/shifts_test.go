@@ -82,6 +82,9 @@ func TestAnOutageIsShownUntilItIsMended(t *testing.T) {
 	dispatch.sees("#unseen-list", "Every crew has seen its changes")
 	dispatch.sees("#still-broken li:only-child", "Engine 41 · Cedar: T-14 for "+dayWords(5))
 	dispatch.inspect("still-broken")
+	dispatch.press("Replace")
+	dispatch.sees("#booking-title", "^Book in place of T-14")
+	dispatch.press("Leave it as it is")
 	needs[5].Resource = "T-22"
 	r.write(engine, office, client.Write{Amend: &client.Amend{Booking: id, Needs: needs}})
 	dispatch.seesNo("#still-broken", "")

@@ -112,7 +112,7 @@ func TestDarkCampIsNamedWithoutAPrimary(t *testing.T) {
 	if text := dispatch.sees("#site-table", `No primary is in reach[^]*\ncamp-1\s+! `).MustText(); untrueOfADarkCamp.MatchString(text) {
 		t.Errorf("Sites says %q", text)
 	}
-	dispatch.sees("#banner", "Cut off since[^]*no word from.*camp-1")
+	dispatch.sees("#banner", "Nothing has become final since[^]*no word from.*camp-1")
 	dispatch.showSheet("Cedar", hour(6), hour(18))
 	dispatch.sees("#paper", "CUT OFF[^]*no word from.*camp-1")
 	dispatch.fillIn("T-14", "Hotshots 7")
@@ -154,6 +154,7 @@ func TestHistoryNamesASwapAndAWaitingChange(t *testing.T) {
 	must(r.client(engine, office).Submit(t.Context(), client.Write{Amend: move(made, "T-31")}))
 	crew := r.open(engine, office)
 	crew.sees("#mine", "T-31")
+	crew.press("Details")
 	crew.press("History")
 	crew.sees("dialog", "Change: T-22[^]*Together with another booking’s: Change: T-14[^]*latest change is not final yet")
 }

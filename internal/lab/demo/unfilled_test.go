@@ -33,8 +33,9 @@ func TestDispatchFillsARequestAndACrewWithdrawsAnother(t *testing.T) {
 	dispatch.inspect("history")
 
 	crew := r.open(engine, engineLaptop).on(phoneScreen)
-	crew.press("History")
-	crew.sees("dialog", "Only the offices keep")
+	crew.press("Details")
+	crew.sees("dialog", "Booked by")
+	crew.seesNo("button", "History") // only the offices keep that
 	crew.press("Close")
 	crew.press("Unfilled")
 	crew.press("Withdraw")
@@ -83,7 +84,7 @@ func TestDispatchGetsThroughAReturnInTwoActions(t *testing.T) {
 	dispatch.press("Unfilled")
 	dispatch.sees("#unfilled-list", "350 requests have no unit, and 341 can be filled now")
 	dispatch.sees("#unfilled-list tr", `E-100 [^]*Keep E-100, with E-101 \(.*km\) for .*06:00–06:30[^]*Keep the rest, and fill the gap`)
-	dispatch.inspect("return")
+	dispatch.inspect("offers")
 	dispatch.press("Apply: fill 341 requests")
 	dispatch.sees("#done", "^Filled 341 requests. Any")
 	dispatch.sees("#unfilled-list", "9 requests have no unit, and none can be filled now")
@@ -98,4 +99,39 @@ func TestDispatchGetsThroughAReturnInTwoActions(t *testing.T) {
 			t.Errorf("%s could have had %s", u.Request, free[0].ID)
 		}
 	}
+}
+
+func TestAHandoverFindsACancelledBookingWithItsReason(t *testing.T) {
+	r := newRig(t, oneOffice)
+	made := r.write(engine, office, booking("Engine 41", "Cedar", "T-14", hour(6), hour(7)), booking("Engine 41", "Cedar", "T-31", hour(6), hour(12)))
+	divert := booking("Hotshots 7", "Pine", "T-31", hour(6), hour(12))
+	divert.Book.Divert = []string{made[1].ID}
+	r.write(dispatcher, office, divert)
+	dispatch := r.open(dispatcher, office).on(screen{"small laptop", 1366, 650})
+	dispatch.pick("#board-form [name=day]", theDay.Format(time.DateOnly))
+	dispatch.enter("#board-form [name=search]", "T-")
+	dispatch.sees(".bar", "Engine 41")
+	dispatch.expectOnScreen(".lane > button", 15)
+	dispatch.inspect("short-bars")
+	dispatch.pressLike("✓ Engine 41")
+	dispatch.press("Cancel booking")
+	dispatch.enter("dialog [name=reason]", "rain all day")
+	dispatch.press("Yes, cancel it")
+	dispatch.sees("#done", "^Saved")
+
+	dispatch.press("Handover")
+	dispatch.sees("#handover-list", `Diverted T-31[^]*Cancelled T-14 for .*06:00–07:00\s+“rain all day”`)
+	dispatch.inspect("handover")
+	dispatch.pick("#handover-form [name=incident]", "pine")
+	dispatch.sees("#handover-list", "^1 change since")
+	dispatch.press("History")
+	dispatch.sees("dialog", "It was taken from Engine 41")
+	dispatch.press("Close")
+
+	// Once the diverted booking is filled, its crew has one change for it.
+	dispatch.press("Unfilled")
+	dispatch.pressLike("^Fill with")
+	dispatch.press("Not seen")
+	dispatch.pressLike("^Engine 41: 1 cancelled, 1 replaced")
+	dispatch.sees("#unseen-list", `lost T-31 \(.*\), now has T-`)
 }

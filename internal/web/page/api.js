@@ -2,6 +2,7 @@
 import { HOME, cache, settings, token } from './user.js';
 
 const SILENCE_MS = 10_000;
+const SLOW_MS = 2000;
 const SLOWEST_BYTES_PER_MS = 2; // 16 kbit/s
 const EVENTS_SILENCE_MS = 30_000;
 const PAGE_MAX = 10_000;
@@ -110,12 +111,23 @@ async function send(path, params, options) {
   return response;
 }
 
+const slow = new Set(); // the requests that have had no answer for a while
+
+const noteSlow = (change, request) => {
+  slow[change](request);
+  dispatchEvent(new CustomEvent('slow', { detail: slow.size > 0 }));
+};
+
 async function request(path, params, options) {
+  const timer = setTimeout(() => noteSlow('add', timer), SLOW_MS);
   try {
     return await jsonOf(await send(path, params, options));
   } catch (error) {
     if (error.field !== 'Emberline-Session') throw error;
     return jsonOf(await send(path, params, options)); // the refusal kept what it could read of the session
+  } finally {
+    clearTimeout(timer);
+    if (slow.has(timer)) noteSlow('delete', timer);
   }
 }
 

@@ -20,20 +20,26 @@ let answering = true;
 export const isAnswering = () => answering;
 export const isCatchingUp = () => mostLeft > 0;
 
+const updates = (n) => count(n, 'update'); // a crew doesn't know the word “write”
+
 function waiting({ progress: { to_send: writes }, uncopied }) {
   if (!writes) return 'Nothing is waiting to be sent.';
-  const head = `${count(writes, 'write')} ${writes === 1 ? 'is' : 'are'} waiting.`;
+  const head = `${updates(writes)} ${writes === 1 ? 'is' : 'are'} waiting.`;
   if (!uncopied) return `${head} Another machine has a copy.`;
   return `${head} No other machine has confirmed a copy${uncopied < writes ? ` of ${uncopied} of them` : ''}, so keep this one safe.`;
 }
 
-const cutOff = () => ({
+// An office server can't tell a lost link from the loss of the other servers.
+const cutOff = () => (status.role === 'voter' ? {
+  state: `Nothing has become final since ${cutOffSince(status)}.`,
+  detail: `Too few of the offices’ servers are in reach, so tell an operator. ${waiting(status)} You can still book; it stays tentative until they are back.`,
+} : {
   state: `Cut off since ${cutOffSince(status)}.`,
   detail: `${waiting(status)} You can still book; it stays tentative until the link is back.`,
 });
 
 function catchingUp({ to_send: send, to_fetch: fetch, left_s: seconds }) {
-  const work = list([send && `${count(send, 'write')} to send`, fetch && `${fetch.toLocaleString()} to fetch`].filter(Boolean));
+  const work = list([send && `${updates(send)} to send`, fetch && `${fetch.toLocaleString()} to fetch`].filter(Boolean));
   const time = seconds ? `About ${duration(Math.max(1, seconds))} left: ` : '';
   return { state: 'Catching up.', detail: `${time}${work}. Your bookings may still change.`, progress: 1 - (send + fetch) / mostLeft };
 }
@@ -59,7 +65,7 @@ function describe() {
   const writes = status.progress.to_send;
   const twins = (status.twins ?? []).map((ids) => `${list(ids)} may be one unit, so take all but one out of service`);
   const warnings = user.dispatches ? twins : [];
-  const detail = writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.';
+  const detail = writes ? `${updates(writes)} not final yet.` : 'Nothing is waiting to be sent.';
   return { state: 'Connected.', calm: !warnings.length, detail: [detail, ...warnings.map((words) => `${words}.`)].join(' ') };
 }
 

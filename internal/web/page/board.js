@@ -80,6 +80,9 @@ function inLanes(windows) {
   return lanes;
 }
 
+// initials gives E41 for Engine 41.
+const initials = (name) => name.replace(/(\p{L})\p{L}*[\s-]*/gu, (_, letter) => letter.toUpperCase());
+
 function draw(answer) {
   const { rows, holds, km, labels, view, from, to, days, total } = answer;
   const ticks = days === 1 ? Array.from({ length: TICKS_IN_A_DAY }, (_, i) => atHour(from, i * 24 / TICKS_IN_A_DAY)) : Array.from({ length: days }, (_, i) => daysLater(from, i));
@@ -90,9 +93,10 @@ function draw(answer) {
   const hours = (claim) => (day(claim.start) === day(Date.parse(claim.end) - 1) ? `${clock(claim.start)}–${clock(claim.end)}` : span(claim));
   const bar = (unit, claim, broken) => {
     const look = lookOf(claim);
+    const sign = broken ? '!' : LOOKS[look].sign;
     const other = !fits(claim, labels);
     const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}${broken ? ', out of service' : ''}`;
-    return button([h('b', {}, `${broken ? '!' : LOOKS[look].sign} ${crewOf(claim)}`), h('span', {}, dotted(broken && 'Out of service', hours(claim), claim.incident))],
+    return button([h('b', { 'data-short': sign + initials(crewOf(claim)) }, `${sign} ${crewOf(claim)}`), ' ', h('span', {}, dotted(broken && 'Out of service', hours(claim), claim.incident))],
       busy(() => showBooking(unit, claim, view)),
       { class: `bar ${broken ? 'broken' : look} ${other ? 'other' : ''}`, style: placed(claim), title: words, 'data-key': `${unit.id} ${claim.start}` });
   };

@@ -42,7 +42,9 @@ function othersChange(former, current, hold) {
 
 function holdIn(fields) {
   const resources = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
-  return { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
+  const id = fields.hold.value.trim().replace(/\s+/g, '-'); // it is also an id
+  if (!/^[\w.~:@+=-]+$/.test(id)) throw new Error('Name the hold with letters from A to Z, digits, spaces, dots and dashes.');
+  return { id, site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
 }
 
 // putHold is given the hold as the form first showed it, if it is not new. Under another name, the old one is ended once the new one stands.
@@ -71,7 +73,7 @@ export async function putHold(typed, former) {
 export function editHold({ id, site, resources = [], when, start = thisMinute(), end = daysLater(start, USUAL_DAYS) }) {
   showForm('Hold units for a camp', [
     h('div', { class: 'row' },
-      field('Name of the hold', { name: 'hold', value: id, required: true, pattern: '[A-Za-z0-9._\\-]+', title: 'Letters, digits, dots and dashes' }),
+      field('Name of the hold', { name: 'hold', value: id, required: true }),
       field('For the site', { name: 'site', value: site, required: true, list: 'sites', autocomplete: 'off' })),
     h('datalist', { id: 'sites' }, knownSites().map((value) => h('option', { value }))),
     h('label', {}, 'Units', h('textarea', { name: 'resources', required: true, rows: 3 }, resources.join('\n'))),

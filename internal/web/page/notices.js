@@ -36,6 +36,7 @@ addEventListener('saved', ({ detail }) => say($('#done'), `Saved: ${someOf(detai
 export async function perform(write, details) {
   say($('#done'), '');
   const result = await submit(write, details);
+  if (write.book && result?.outcome === 'booked') dispatchEvent(new CustomEvent('booked', { detail: result.id }));
   if (!result) sayUnsaved(details.about);
   else if (result.outcome === 'pending') say($('#done'), `Saved, with no answer yet: ${details.about}.`);
   else if (result.outcome !== 'rejected' && !entries().some((entry) => entry.write.id === result.id && entry.news)) {
@@ -60,11 +61,36 @@ export const clearDone = () => say($('#done'), '');
 
 const notice = (text, ...buttons) => h('div', { class: 'card alarm' }, h('p', {}, text), h('div', { class: 'row' }, buttons));
 
+// A write that has worked, but otherwise than was asked, is no cause for alarm.
+const hasWorked = ({ result }) => ['booked', 'applied'].includes(result?.outcome);
+
+// together makes one notice of those about books that were made together.
+function together(all) {
+  const groups = new Map();
+  for (const entry of all) groups.set(entry.series ?? entry.write.id, [...groups.get(entry.series ?? entry.write.id) ?? [], entry]);
+  return [...groups.values()];
+}
+
+function answerCard(group, dismissAll) {
+  const [first, ...rest] = group;
+  return h('div', { class: `card ${group.every(hasWorked) ? 'notice' : 'alarm'}` }, h('p', {}, first.news),
+    rest.length > 0 && h('details', {}, h('summary', {}, `And ${count(rest.length, 'more shift')} of the same plan`), h('ul', {}, rest.map(({ news }) => h('li', {}, news)))),
+    h('div', { class: 'row' }, button('OK', dismissAll, { 'data-key': first.write.id })));
+}
+
+// dismissToldElsewhere drops the late refusal of a write whose loss has a card among the changes, with the remedies.
+export function dismissToldElsewhere(lost) {
+  const bookingsOf = (write) => write.plan?.flatMap((alternative) => alternative.do).flatMap(bookingsOf) ?? [write.amend?.booking ?? (write.book && write.id)];
+  for (const entry of entries()) {
+    if (entry.news && entry.undone && bookingsOf(entry.write).some((id) => lost.has(id))) dismiss(entry);
+  }
+}
+
 let unfolded = false;
 
 // drawAnswers shows the latest few, so that they don't push the changes out of sight.
 export function drawAnswers() {
-  const all = entries().filter((entry) => entry.news);
+  const all = together(entries().filter((entry) => entry.news));
   unfolded &&= all.length > ANSWERS_SHOWN;
   const untold = unfolded ? all : all.slice(-ANSWERS_SHOWN);
   const unfold = () => {
@@ -72,13 +98,13 @@ export function drawAnswers() {
     drawAnswers();
     $('#answers button').focus();
   };
-  const ok = (entry) => () => {
-    dismiss(entry);
+  const ok = (group) => () => {
+    group.forEach(dismiss);
     $('[data-view]:not([hidden]) .title').focus();
   };
-  fill($('#answers'), JSON.stringify([all.length, untold.map(({ write, news }) => [write.id, news])]),
+  fill($('#answers'), JSON.stringify([all.length, untold.flat().map(({ write, news }) => [write.id, news])]),
     all.length > untold.length && h('p', {}, button(`Show ${count(all.length - untold.length, 'earlier notice')}`, unfold)),
-    untold.map((entry) => notice(entry.news, button('OK', ok(entry), { 'data-key': entry.write.id }))));
+    untold.map((group) => answerCard(group, ok(group))));
 }
 
 async function giveUp() {

@@ -12,12 +12,12 @@ function siteRow(report) {
   const { site, heard, silent_s: silent, lag, backlog } = report;
   if (!heard) return row(true, site, '! None yet', 'unknown', 'unknown');
   if (isDark(report)) return row(true, site, `! ${duration(silent)} ago`, `up to ${count(lag, 'commit')}`, `unknown; was ${backlog}`);
-  return row(false, site, 'In touch', count(lag, 'commit'), count(backlog, 'write'));
+  return row(false, site, 'In touch', count(lag, 'commit'), count(backlog, 'update'));
 }
 
 function office(status) {
   return table(['Site', 'Last contact', 'Behind by', 'Waiting there'], [
-    row(false, status.site, 'Here', count(Math.max(0, status.horizon - status.commit), 'commit'), count(status.tentative, 'write')),
+    row(false, status.site, 'Here', count(Math.max(0, status.horizon - status.commit), 'commit'), count(status.tentative, 'update')),
     (status.sites ?? []).map(siteRow),
   ]);
 }
@@ -51,7 +51,7 @@ function machines(replicas, { level, sites = [] }) {
     if (!replica.version) return row(silent, replica.name, replica.site, 'unknown', `${duration(replica.silent_s)} ago`, 'unknown', 'unknown');
     return row(troubled(replica), replica.name, replica.site, replica.version + (old ? ' (! too old)' : ''),
       silent ? `! ${duration(replica.silent_s)} ago` : 'In touch', count(replica.lag, 'commit'),
-      count(replica.tentative, 'write') + (waited ? `, ! for ${duration(replica.waited_s)}` : ''));
+      count(replica.tentative, 'update') + (waited ? `, ! for ${duration(replica.waited_s)}` : ''));
   };
   const worries = replicas.filter(troubled);
   return [
@@ -68,7 +68,8 @@ async function load() {
 function draw({ status, replicas }) {
   const content = h('div', {},
     h('h3', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
-    h('p', { class: 'quiet' }, status.stalled ? `Nothing becomes final here: ${status.stalled.replace(/\.$/, '')}.` : 'It is the server that makes bookings final.'),
+    h('p', { class: 'quiet' }, status.stalled ? 'Nothing becomes final here. Bookings are kept, and stay tentative.' : 'It is the server that makes bookings final.'),
+    status.stalled && h('details', {}, h('summary', {}, 'For an operator'), h('p', {}, `${status.stalled.replace(/\.$/, '')}.`)),
     replicas ? office(status) : camp(status),
     group(status),
     replicas && machines(replicas, status));

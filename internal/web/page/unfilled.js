@@ -22,6 +22,9 @@ import { count, crewOf, dotted, isOver, span } from './words.js';
 const READ_MAX = 2000; // requests with an offer, and as many without
 const PAGE = 50;
 
+/** @type {Record<string, string>} */
+const WHY_UNFILLED = { diverted: 'It was diverted.', no_rights: 'Its camp had not yet heard of the earlier booking.' };
+
 const form = $('#unfilled-form');
 const fields = form.elements;
 const leftOut = new Set(); // by booking: the requests that the user has unticked
@@ -48,12 +51,12 @@ const take = (offer) => perform({ book: offer.book }, { urgent: offer.urgent, ab
  * choose opens the form with the offer, or else with what was asked for.
  * @param {Offer} offer
  */
-function choose({ needs, book: offered, request, crew, incident, owner }) {
+function choose({ needs, book: offered, request, crew, incident, note, owner }) {
   const slots = (offered?.needs ?? needs).filter((need) => !isOver(need)).map((need) => {
     const [{ start, end }, first] = [restOf({ ...need, resource: '' }), need.else?.[0]];
     return need.resource ? { resource: need.resource, start, end } : { search: { ...first, within_km: Math.max(first?.within_km ?? 0, reachKM()) }, start, end };
   });
-  book(slots, { request, crew, incident, for: owner === user.name ? undefined : owner });
+  book(slots, { request, crew, incident, note, for: owner === user.name ? undefined : owner });
 }
 
 /** @param {Offer} request */
@@ -111,8 +114,8 @@ function requestRow(offer, km, onTick) {
   const who = [offer.urgent && h('strong', { class: 'problem' }, 'Urgent '), dotted(crewOf(offer), offer.incident, !offer.request.includes(':') && offer.request)];
   return h('tr', { class: `card ${offer.urgent ? 'alarm' : ''}` },
     h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(offer.booking), onchange, ...key('tick') }), h('span', {}, who)) : who),
-    h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine)),
-    h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, offer.cause === 'diverted' ? 'It was diverted.' : why(offer), ' ', offer.state !== 'committed' && badge(offer))),
+    h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine), offer.note && h('p', {}, `“${offer.note}”`)),
+    h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, WHY_UNFILLED[offer.cause] ?? why(offer), ' ', offer.state !== 'committed' && badge(offer))),
     h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), button('Choose…', () => choose(offer), key('choose')),
       action('Withdraw', 'withdraw', withdraw), user.dispatches && historyButton(offer.booking))));
 }
