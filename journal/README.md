@@ -199,6 +199,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [plans](plans.md): a write with its own check and merge is one commit of ordinary steps; how the simulation judges it.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
 - [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
+- [filling-after-a-return](filling-after-a-return.md): offers for thousands of requests, one row for a refilled loss, and the index of doubles.
+- [handover](handover.md): the history since a time, read from the log at any replica.
+- [the-first-screen](the-first-screen.md): what a crew's phone and a dispatcher's laptop show without scrolling.
 - [the-record](the-record.md): a booking's history, the feed of changed bookings, and hours.
 - [slips-in-files](slips-in-files.md): stray quotes, guarded ids, and positions that can hardly be meant.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.

@@ -138,8 +138,11 @@ func (c *fillCmd) fillAll(ctx context.Context, d *desk) error {
 	if err != nil {
 		return despite(err, fmt.Sprintf("%d of %d books are known to be stored, and more may be. Repeating the command is harmless.", len(results), all.Fillable))
 	}
-	for deadline, i := time.Now().Add(c.Timeout), 0; c.Wait && i < len(results); i++ {
-		if results[i], err = (waitFlags{Timeout: time.Until(deadline)}).await(ctx, d, results[i]); err != nil {
+	if deadline := time.Now().Add(c.Timeout); c.Wait {
+		results, err = readEach(ctx, "Waiting for the final results", results, func(ctx context.Context, r client.Result) (client.Result, error) {
+			return waitFlags{Timeout: time.Until(deadline)}.await(ctx, d, r)
+		})
+		if err != nil {
 			return err
 		}
 	}

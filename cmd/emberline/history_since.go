@@ -21,7 +21,7 @@ func (c *historyCmd) handOver(ctx context.Context, d *desk) error {
 		}
 	}
 	filter := client.HistoryFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Mine: c.Mine, Resource: c.Subject}
-	all, err := client.Collect(d.HistorySince(ctx, since, filter))
+	all, err := client.Collect(d.HistorySince(ctx, since, filter, client.PageSize(10_000)))
 	if err != nil {
 		return err
 	}

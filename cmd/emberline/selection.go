@@ -227,7 +227,7 @@ func (f selectionFlags) readBookings(ctx context.Context, d *desk, ids []string)
 }
 
 // readEach reads something for each id, several at a time, and shows its progress.
-func readEach[T any](ctx context.Context, what string, ids []string, read func(context.Context, string) (T, error)) ([]T, error) {
+func readEach[ID, T any](ctx context.Context, what string, ids []ID, read func(context.Context, ID) (T, error)) ([]T, error) {
 	bar := newProgress(what, len(ids))
 	defer bar.Finish()
 	answers := make([]T, len(ids))

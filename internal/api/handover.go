@@ -44,8 +44,17 @@ func (l *sessionLog) Waiting() ([]replica.Record, bayou.CSN, error) {
 	return l.node.Waiting(l.ctx, l.session)
 }
 
-func (l *sessionLog) Commits(booking string) (commits []uint64, err error) {
-	err = l.node.Read(l.ctx, l.session, replica.Committed, func(view state.Reader) { commits = view.History(booking) })
+// workPerHistory is about what it takes to find a booking's commits, in the units of a state.Meter.
+const workPerHistory = 200
+
+func (l *sessionLog) Commits(bookings []string) (commits [][]uint64, err error) {
+	commits = make([][]uint64, len(bookings))
+	err = l.node.Read(l.ctx, l.session, replica.Committed, func(view state.Reader) {
+		for i, id := range bookings {
+			commits[i] = view.History(id)
+			view.Spend(workPerHistory)
+		}
+	})
 	return commits, err
 }
 

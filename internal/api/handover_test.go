@@ -111,7 +111,7 @@ func BenchmarkAfterAReturn(b *testing.B) {
 	}
 	s.commit(writes...)
 	time.Sleep(time.Second)
-	since := "history?since=" + time.Now().UTC().Format(time.RFC3339)
+	since := "history?since=" + time.Now().UTC().Format(time.RFC3339) + "&limit=10000"
 	writes = nil
 	for _, n := range rng.Perm(bookings)[:bookings/5] {
 		divert := book("", fmt.Sprint("U-", n%fleet), 2*(n/fleet), 2*(n/fleet)+1)

@@ -21,8 +21,8 @@ type Source interface {
 	Log(after bayou.CSN, limit int) ([]replica.Record, error)
 	// Waiting returns the writes that the tentative view has beyond a commit, and that commit.
 	Waiting() ([]replica.Record, bayou.CSN, error)
-	// Commits returns those that are about a booking, in order.
-	Commits(booking string) ([]uint64, error)
+	// Commits returns, for each of some bookings, those that are about it, in order.
+	Commits(bookings []string) ([][]uint64, error)
 }
 
 // What says what a write did to a booking.
@@ -57,11 +57,9 @@ type Query struct {
 	Resource string // as the fleet spells it
 }
 
-// What one page may cost. A look at an earlier commit takes about as long as lookCost commits in order.
 const (
-	workMax  = 200_000
-	lookCost = 50
-	chunk    = 1024
+	pageCommitsMax = 1 << 15
+	chunk          = 1024 // commits that are read at a time
 )
 
 // LastBefore returns the last commit that was made before a time, among those after floor up to head.
@@ -83,92 +81,123 @@ type Page struct {
 
 // Read returns a page of about limit items after a commit.
 func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
-	p := reading{source: source, Query: q, rows: map[string]state.Row{}}
-	for {
-		records, err := source.Log(after, chunk)
+	p, page := reading{Query: q, rows: map[string]state.Row{}}, Page{Through: after}
+	for ended := false; !ended && !page.More; {
+		records, err := source.Log(page.Through, chunk)
 		if err != nil {
 			return Page{}, err
 		}
-		for i := range records {
-			if p.add(&records[i]); p.err != nil || len(p.items) >= limit || p.work >= workMax {
-				return Page{p.items, records[i].Commit, true}, p.err
-			}
-			after++
+		for i := 0; i < len(records) && !page.More; i++ {
+			p.add(&records[i])
+			page.Through++
+			page.More = p.sure >= limit || page.Through-after >= pageCommitsMax
 		}
-		if len(records) < chunk {
-			break
+		ended = len(records) < chunk
+	}
+	if !page.More {
+		waiting, beyond, err := source.Waiting()
+		if err == nil && beyond > page.Through {
+			var meanwhile []replica.Record
+			meanwhile, err = source.Log(page.Through, int(beyond-page.Through))
+			waiting = append(meanwhile, waiting...)
+		}
+		if err != nil {
+			return Page{}, err
+		}
+		for i := range waiting {
+			p.add(&waiting[i])
 		}
 	}
-	waiting, beyond, err := source.Waiting()
-	if err == nil && beyond > after {
-		var meanwhile []replica.Record
-		meanwhile, err = source.Log(after, int(beyond-after))
-		waiting = append(meanwhile, waiting...)
+	err := p.lookBack(source)
+	for _, c := range p.candidates {
+		if p.selects(c) {
+			page.Items = append(page.Items, c.Item)
+		}
 	}
-	for i := range waiting {
-		p.add(&waiting[i])
-	}
-	return Page{p.items, after, false}, cmp.Or(err, p.err)
+	return page, err
 }
 
 // A reading gathers one page.
 type reading struct {
-	source Source
 	Query
-	items []Item
-	rows  map[string]state.Row // as the writes so far have left them
-	work  int
-	err   error
+	rows       map[string]state.Row // as the writes so far have left them
+	candidates []*candidate
+	sure       int          // how many of those are selected, whatever came before
+	lacking    []*candidate // those whose booking was last changed before the page
+}
+
+// A candidate is an item that the query selects, or may once it is known what its booking had before.
+type candidate struct {
+	Item
+	formerly state.Labels
+	earlier  []uint64 // the commits in which to look for that
 }
 
 func (p *reading) add(r *replica.Record) {
-	p.work++
 	for _, item := range itemsOf(r) {
-		before, known := p.rows[item.ID]
-		if item.What == Refused {
-			known = true
-		} else {
-			p.rows[item.ID] = item.Row
-		}
-		if item.At < p.Since || !p.hasLabels(item.Labels) && !(known && p.hasLabels(before.Labels)) && (known || item.What != Amended) { // only an amend may have had other labels
-			continue
-		}
-		if !known && item.What != Booked {
-			before = p.rowBefore(item.ID, item.Commit)
+		c, known := &candidate{Item: item, formerly: item.Labels}, item.What == Booked || item.What == Refused
+		if before, met := p.rows[item.ID]; met && !known {
+			c.Was, c.formerly, known = before.Slots, before.Labels, true
 		}
 		if item.What != Refused {
-			item.Was = before.Slots
+			p.rows[item.ID] = item.Row
 		}
-		onUnit := func(s state.Slot) bool { return fold.Same(s.Resource, p.Resource) }
-		if (p.hasLabels(item.Labels) || p.hasLabels(before.Labels)) && (p.Resource == "" || slices.ContainsFunc(item.Slots, onUnit) || slices.ContainsFunc(item.Was, onUnit)) {
-			p.items = append(p.items, item)
+		selected := p.selects(c)
+		if item.At < p.Since || !selected && (known || item.What != Amended && !p.hasLabels(item.Labels)) { // only an amend may have had other labels
+			continue
+		}
+		if p.candidates = append(p.candidates, c); selected {
+			p.sure++
+		}
+		if !known {
+			p.lacking = append(p.lacking, c)
 		}
 	}
+}
+
+// lookBack finds what the lacking candidates had before, unless the replica has forgotten it. It reads the log in order, since
+// to read one commit takes the unpacking of thousands.
+func (p *reading) lookBack(source Source) error {
+	bookings := make([]string, len(p.lacking))
+	for i, c := range p.lacking {
+		bookings[i] = c.ID
+	}
+	commits, err := source.Commits(bookings)
+	if err != nil {
+		return err
+	}
+	for i, c := range p.lacking {
+		c.earlier = slices.DeleteFunc(commits[i], func(commit uint64) bool { return c.Commit != 0 && bayou.CSN(commit) >= c.Commit })
+	}
+	last := func(c *candidate) uint64 { return c.earlier[len(c.earlier)-1] }
+	for {
+		if p.lacking = slices.DeleteFunc(p.lacking, func(c *candidate) bool { return len(c.earlier) == 0 }); len(p.lacking) == 0 {
+			return nil
+		}
+		slices.SortFunc(p.lacking, func(a, b *candidate) int { return cmp.Compare(last(a), last(b)) })
+		for _, c := range p.lacking {
+			records, err := source.Log(bayou.CSN(last(c)-1), 1)
+			if c.earlier = c.earlier[:len(c.earlier)-1]; err != nil {
+				return err
+			} else if len(records) == 0 {
+				continue
+			}
+			for _, item := range itemsOf(&records[0]) { // a commit may name a booking without changing it
+				if item.ID == c.ID && item.What != Refused {
+					c.Was, c.formerly, c.earlier = item.Slots, item.Labels, nil
+				}
+			}
+		}
+	}
+}
+
+func (q *Query) selects(c *candidate) bool {
+	onUnit := func(s state.Slot) bool { return fold.Same(s.Resource, q.Resource) }
+	return (q.hasLabels(c.Labels) || q.hasLabels(c.formerly)) && (q.Resource == "" || slices.ContainsFunc(c.Slots, onUnit) || slices.ContainsFunc(c.Was, onUnit))
 }
 
 func (q *Query) hasLabels(l state.Labels) bool {
 	return (q.Owner == "" || q.Owner == l.Owner) && (q.Crew == "" || fold.Same(q.Crew, l.Crew)) && (q.Incident == "" || fold.Same(q.Incident, l.Incident))
-}
-
-// rowBefore returns a booking as it was before a commit, or for zero as the log has it. That is empty if the replica has forgotten it.
-func (p *reading) rowBefore(booking string, commit bayou.CSN) state.Row {
-	commits, err := p.source.Commits(booking)
-	p.err = cmp.Or(p.err, err)
-	for _, c := range slices.Backward(commits) {
-		if commit != 0 && bayou.CSN(c) >= commit {
-			continue
-		}
-		records, err := p.source.Log(bayou.CSN(c-1), 1)
-		if p.work, p.err = p.work+lookCost, cmp.Or(p.err, err); len(records) == 0 {
-			break
-		}
-		for _, item := range slices.Backward(itemsOf(&records[0])) {
-			if item.ID == booking && item.What != Refused {
-				return item.Row
-			}
-		}
-	}
-	return state.Row{}
 }
 
 func itemsOf(r *replica.Record) (items []Item) {

@@ -44,7 +44,6 @@ func (v *view) Doubles(owner string, now Minute) *Doubles {
 	if !v.names.numbered {
 		return d
 	}
-	d.lengths = v.slotLengths()
 	owners := v.selection(Labels{Owner: owner})
 	var keys *sparseKeys
 	if owner != "" { // a crew's laptop then needs no index of everybody's numbers
@@ -53,6 +52,7 @@ func (v *view) Doubles(owner string, now Minute) *Doubles {
 		d.index = v.numberIndex()
 		keys = &d.index.suspects
 	}
+	d.lengths = v.slotLengths()
 	for k := range keys.clone().all {
 		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).owner) {
 			v.spend(2 * workPerRow)

@@ -44,7 +44,7 @@ func (v *view) numberIndex() *numberIndex {
 		index.numbers = &numberIndex{first: map[uint32]key{}}
 	}
 	x := index.numbers
-	v.completeIndex()
+	v.slotLengths() // which completes both parts, so a list that starts again on a snapshot builds each only once
 	committed := v
 	if o, overlaid := v.rows.(*Overlay); overlaid {
 		committed = &o.base.view

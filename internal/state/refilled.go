@@ -16,6 +16,9 @@ type listed struct {
 	span Window
 }
 
+// workPerJoin is what it takes to find a booking's number, or the booking that has one. Both may be on the shelf.
+const workPerJoin = 30
+
 // A joiner holds back the changes that may be joined, until the list has seen all.
 type joiner struct {
 	v      *view
@@ -30,7 +33,7 @@ func (j *joiner) holdsBack(c listed) bool {
 		return false
 	}
 	owner, r := v.names.owners.name(c.owner), v.rows.record(c.key)
-	if v.spend(workPerRow); !r.hasRow() || v.names.owners.name(r.owner) != owner {
+	if v.spend(workPerJoin); !r.hasRow() || v.names.owners.name(r.owner) != owner {
 		return false
 	}
 	request := Row{Labels: v.names.owners.labels(r.owner)}
@@ -50,7 +53,7 @@ func (j *joiner) holdsBack(c listed) bool {
 	if fills = fills && v.names.owners.name(v.rows.record(filler).owner) == owner; fills {
 		j.losses[filler] = append(j.losses[filler], c)
 	}
-	v.spend(2 * workPerRow)
+	v.spend(workPerJoin)
 	return fills
 }
 
@@ -71,7 +74,7 @@ func (j *joiner) release(yield func(listed) bool) {
 		for _, other := range losses[1:] {
 			first.refill.joined = append(first.refill.joined, other.finding)
 		}
-		if v.spend(workPerRow); !yield(first) {
+		if v.spend(workPerJoin); !yield(first) {
 			return
 		}
 	}

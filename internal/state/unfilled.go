@@ -47,7 +47,7 @@ type openRow struct {
 }
 
 // workPerWant is what it takes to read a request's row.
-const workPerWant = 10
+const workPerWant = 60
 
 // Unfilled implements Reader.
 func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {

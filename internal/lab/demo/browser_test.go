@@ -213,8 +213,10 @@ func (b tab) book(unit, crew string) {
 // expectOnScreen checks that at least so many elements are wholly in sight without scrolling.
 func (b tab) expectOnScreen(selector string, least int) {
 	b.t.Helper()
-	got := b.page.MustEval(`(selector) => [...document.querySelectorAll(selector)]
-		.filter((e) => e.checkVisibility() && e.getBoundingClientRect().bottom + scrollY <= innerHeight).length`, selector).Int()
+	got := b.page.MustEval(`(selector) => {
+		scrollTo(0, 0);
+		return [...document.querySelectorAll(selector)].filter((e) => e.checkVisibility() && e.getBoundingClientRect().bottom <= innerHeight).length;
+	}`, selector).Int()
 	if got < least {
 		b.t.Errorf("%d of %s are on the first screen of a %s, want %d", got, selector, b.screen.name, least)
 	}

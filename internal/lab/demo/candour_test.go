@@ -204,7 +204,10 @@ func (r rig) loseRequest() tab {
 }
 
 func TestPageNamesALostPendingRequest(t *testing.T) {
-	newRig(t, oneCamp).loseRequest().sees("#answers", "That did not work: booking T-14 for .*14:00–18:00")
+	crew := newRig(t, oneCamp).loseRequest()
+	crew.sees("#change-list li", "^LOST[^]*You asked for T-14 for .*14:00–18:00")
+	crew.awaitEmptyOutbox()
+	crew.seesNo("#answers .card", "") // which would tell it twice
 }
 
 func TestAnotherDeviceSaysWhichPendingRequestWasLost(t *testing.T) {

@@ -157,6 +157,7 @@ func TestHoldAndDivert(t *testing.T) {
 	crew.sees("#mine .card.final", "H-4")
 	crew.sees("#changes", "You had H-3. It was diverted by dispatch.[^]*Rebook with H-4")
 
+	dispatch.press("More")
 	dispatch.press("Holds")
 	dispatch.sees("#hold-list", "ridge, for camp-1[^]*In force[^]*H-3, H-4")
 	dispatch.inspect("holds")

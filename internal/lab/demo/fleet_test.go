@@ -72,7 +72,7 @@ func TestHoldsAreShownAndChangedAsTheyStand(t *testing.T) {
 	dispatch.sees("#hold-list li", `^z, for.*\s+Over`)
 
 	dispatch.press("Change the hold")
-	dispatch.enter("dialog [name=hold]", "b")
+	dispatch.enter("dialog [name=hold]", "Big Lake")
 	dispatch.enter("dialog [name=resources]", "T-14 T-22")
 	dispatch.press("Set the hold")
 	dispatch.press("Set it all the same")
@@ -83,7 +83,7 @@ func TestHoldsAreShownAndChangedAsTheyStand(t *testing.T) {
 	dispatch.press("Set it all the same")
 	dispatch.sees("#done", "renaming")
 	dispatch.awaitEmptyOutbox()
-	if got := r.holds(); len(got) != 3 || got[0].ID != "b" || got[1].ID != "pole" {
+	if got := r.holds(); len(got) != 3 || got[0].ID != "Big-Lake" || got[1].ID != "pole" {
 		t.Errorf("the holds are %+v", got)
 	}
 }

@@ -1,9 +1,9 @@
 // @ts-check
 // The replica's offers for unfilled requests: putting one in words, and taking many at once.
-/** @import { Offer, Offers, Result } from 'api' */
-import { get, post } from './api.js';
+/** @import { Offer, Result } from 'api' */
+import { get, getAll, post } from './api.js';
 import { newID } from './outbox.js';
-import { count, distance, fold, list, span } from './words.js';
+import { DAY_MS, count, distance, fold, list, span } from './words.js';
 
 const BATCH_MAX = 100; // books, since nginx takes no more than 1 MiB
 
@@ -26,14 +26,17 @@ export const takeLabel = ({ units, keeps_rest: keeps, gaps }) => (gaps ? 'Keep t
 
 /**
  * withOffers adds to each of the user's losses where its units were asked for, and the offer if that keeps most of them.
- * @type {(changes: { request?: string, incident?: string }[]) => Promise<object[]>}
+ * @type {(changes: { request?: string, incident?: string, was: { start: string, end: string }[] }[]) => Promise<object[]>}
  */
 export async function withOffers(changes) {
   if (!changes.some((change) => change.request)) return changes;
   /** @type {(thing: { request?: string, incident?: string }) => string} */
   const key = ({ request, incident }) => JSON.stringify([fold(request), fold(incident)]);
-  /** @type {Pick<Offers, 'offers'>} */
-  const { offers } = await get('/v1/offers', { mine: true }).catch(() => ({ offers: [] })); // a loss must be told even so
+  // Offers cost a camp's server more than the plain list, and every phone asks during a return.
+  const isLong = changes.some(({ request, was }) => request && was.some(({ start, end }) => Date.parse(end) - Date.parse(start) > DAY_MS));
+  const reading = isLong ? get('/v1/offers', { mine: true }).then(({ offers }) => offers) : getAll('/v1/unfilled', 'requests', { mine: true });
+  /** @type {Offer[]} */
+  const offers = await reading.catch(() => []); // a loss must be told even so
   const byRequest = new Map(offers.map((offer) => [key(offer), offer]));
   return changes.map((change) => {
     const offer = byRequest.get(key(change));
