@@ -40,8 +40,11 @@ Now the primary says that it is *sated* while 2,048 writes wait for its draft. A
 
 Only commits change the window, so it outlasts a failover. With the primary's office lost, the seconds around the loss had 48,000, 17,000 and 55,000 commits.
 
-**Our first limit on a commit's time was too low.** The window also shrinks when commits are slow, which is all that there is to go by under a primary of 0.3.1. We set that at 400 ms. Then 58 real camps returned to three surviving voters, of which one had half its time stolen by its host.
+**Our first limit on a commit's time was too low.** The window also shrinks when commits are slow, which is all that there is to go by under a primary of 0.3.1. We set that at 400 ms. Then 58 real camps on virtual machines returned to three surviving voters, of which one had half its time stolen by its host.
 Every commit waited for that one, the rate fell to 12,000 to 15,000, and the draft stood half idle. The limit is now a second, and twice as much may be drafted and proposed.
+
+**We have not shown that this helps on real processes.** We gave one of five voters a single core in the rig, and lost the primary's office. Two runs before this change and the ration of replay had 10,400 and 9,900 a second, and two after had 10,200 and 17,400. The offices' medians were 2.6 and 14.8 s, and then 6.0 and 2.7.
+We take it that such a voter is short of processor time and not just late, which no window mends. Only `admit.TestTheRateDoesNotFollowTheTimeThatACommitTakes` shows the case of delay alone.
 
 ## The weights
 
@@ -62,7 +65,7 @@ Clients took half of a follower's lock in the rig, at 1,000 writes a second for 
 |-|-|-|
 | A voter weighs the clocks in reach at each tick, and not for each write | 41 µs a write among 58 camps, 6% of the lock | It also does so when a clock is told or set. |
 | A call starts its wait for a commit in the step that asks for it | one of four turns at the lock | |
-| Replay gets an eighth of a voter's time by the clock | 23% of the lock in the rig, and 30 to 35% among the real camps | Its credit was counted work, and on slow cores replay took several times that. The view now rests on an older commit, for up to 0.5 s. |
+| Replay gets an eighth of a voter's time by the clock | 23% of the lock in the rig, and 30 to 35% among the real camps | Its credit was counted work, and on slow cores replay took several times that. The view now rests on an older commit, for up to 0.5 s. In a test with slow replay its share fell from 31% to under 17%; we have no profile of real processes since. |
 | A voter waits only once for a session's missing write | 500 ms for each later write of a client whose voter had died | It showed as 380 ms to a final result at an idle primary. |
 
 With the first two, and others' work on applying and on waking links, the lock takes 10 to 12.6 µs a commit in the rig's quieter runs, against 18 before any of that. Applying is 35% of that, replay 23%, accepting 13%, and the scheduler with the tail 3%.
@@ -85,3 +88,4 @@ With the first two, and others' work on applying and on waking links, the lock t
 
 The draft is the limit of the rate in the rig. An office's write waits for two round trips and two syncs, about 90 ms, then for 3,000 to 4,000 writes at the draft, and three or four times for a lock that is 70 to 80% busy by the clock.
 Five voters can't have less than about 7,500 writes under way, in parts of 1,024. A follower applies commits in the same turn at the lock in which it answers the primary, so a slow one that every commit needs still sets the pace.
+On the virtual machines, whose cores are half as fast, clients took a fifth of the primary's processor time, and its lock was 71% busy at 35,000 a second. Outside the lock, over a fifth of their cost was decoding session tokens, of which a client sends one for each request that overlapped.

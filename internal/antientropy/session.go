@@ -128,7 +128,7 @@ func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write
 }
 
 func (s *Session) noteLast(writes wire.Writes) {
-	// An urgent write may wait for the very backlog that is held off until the session has drained.
+	// An express copy commits ahead of the backlog, and so shows nothing about that.
 	if len(writes) > 0 && (IsBulk(writes) || !s.log.IsUrgent(writes[len(writes)-1])) {
 		s.lastWrite = writes[len(writes)-1].Name
 	}
