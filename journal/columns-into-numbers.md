@@ -27,6 +27,8 @@ These are microseconds a commit.
 The last two figures for encoding are of the same code, so they show the noise. In another pair of runs the first row had 1.72 and 1.85, and the last 1.55 and 1.90.
 Going straight into numbers gained 0.2 to 0.3 µs in every process but one, where it gained nothing.
 
+In one run each of `BenchmarkFollow/server` on that recording, side by side at a load of 200, a million commits took 12.2 processor-seconds before and 10.3 after. That includes the gains in applying.
+
 ## What stands in the way
 
 The profile is flat. No line has more than 4%, and these are its parts.

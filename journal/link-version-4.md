@@ -72,6 +72,19 @@ These are from the accounts of each column before and after, so they were not sw
 
 The three misses are information that 027dbb4e did not send. On a bad day nine searches in ten name a place of their own, with six decimals, and a book that is rejected keeps it for the dispatcher. That is 4.7 bytes a place, and no prediction can shorten it.
 
+## At real replicas
+
+These are single runs of `emberlab bench settle --size small --history 200000 --seed 71 --quick --once --missed 200000`, one after the other on 12 cores of a very crowded machine. The newer build also has other work on speed, and its run left out the model's check.
+
+| | 027dbb4e | 851bafd4 |
+|-|-|-|
+| Bytes up | 2.14 MB | 2.12 MB |
+| Bytes down | 2.95 MB | 2.62 MB |
+| The link's floor | 8.55 s | 8.48 s |
+| Time to settle, which the processors set | 21.7 s | 18.5 s |
+
+A run of 851bafd4 with a million missed commits took 24.9 s, and sent 2.27 MB up and 9.65 MB down. We have no time from a quiet machine.
+
 ## Tried, or only weighed
 
 | | |
