@@ -2,7 +2,7 @@
 
 **Decision.** Six ways in which a need was missing from the list of unfilled requests, and four in which a crew never heard which incident stood, are mended by removing exceptions from rules that we already had. No effect is new, so there is no new rules level. The product grew by about 75 lines.
 
-**Figure.** The same 50,000 stories had nine faults before, and have none now. Five were mended here. The other four were limits that the judge had not recognised.
+**Figure.** The same 50,000 stories had nine faults before. Five are mended here, and four were limits that the judge had not recognised. In 50,000 fresh ones no need was unlisted and no incident untold, and [two had other faults](stories.md#what-it-found).
 
 **We would undo** any of these if it made a second regression, as [the stopping rule](stories.md) demands, and show its case to dispatch instead.
 

@@ -97,6 +97,15 @@ We take the last four for limits that the judge doesn't recognise. It sees two a
 - Two granted copies excuse an hour only while one is in a dark camp, and only for a unit that one of them had and the other lacked. That unit must be listed, or be the later copy's and be paid.
 - Dispatch's edit excuses an hour that is only listed, if the crew has last written in a camp that is still dark and lacks the edit, and the office doesn't show that unit.
 
+Those 50,000 then had two faults and 224 differences (0.45%). Both faults were about incidents, and the two stories passed once those were mended too. **Fresh seeds from 6,000,000 had 205 differences in 50,000 (0.41%), and two faults:**
+
+| story | |
+|-|-|
+| 6037875 | The timesheet paid the first copy's unit, where the crew went by its retry's. A ticket gives both copies one time of making, so their commits had ordered them. Mended: their answers now do. |
+| 6016887 | A dispatcher's amend was refused at the office and `pending` in the camp, where the crew then heard of it. The timesheet pays the committed row and lists the other unit. We take that for the limit of two answers, which the judge knows only for a crew's own writes. |
+
+The first 16,000 of those had 66 differences after that fix, and 68 before it. One was a new fault, 6006302, which is [open](../docs/known-issues.md#hours-go-to-the-wrong-incident). A log written by hand shows it with and without the fix, so chance in the timing had hidden it.
+
 A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 104. We did not add one after seeing the figure.
 
 ## Where the judge was wrong

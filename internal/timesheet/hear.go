@@ -18,7 +18,7 @@ type story struct {
 func (b *record) story() story {
 	s, said := story{record: b}, b.said
 	if len(said) > 1 {
-		said = inOrderOfMaking(withRetriesJoined(said))
+		said = withCopiesInOrder(inOrderOfMaking(withRetriesJoined(said)))
 	}
 	for _, w := range said {
 		s.rows = b.rows[:w.rowsBefore] // its author knew of no later one
@@ -88,6 +88,17 @@ func inOrderOfMaking(said []word) (words []word) {
 	slices.SortStableFunc(places, func(p, q place) int { return p.at.Compare(q.at) })
 	for _, p := range places {
 		words = append(words, *p.word)
+	}
+	return words
+}
+
+// withCopiesInOrder sorts neighbouring copies of one write by their answers. A ticket gives them the same time of making.
+func withCopiesInOrder(words []word) []word {
+	for start, end := 0, 0; start < len(words); start = end {
+		for end++; end < len(words) && words[end].write != "" && words[end].write == words[start].write; {
+			end++
+		}
+		slices.SortStableFunc(words[start:end], func(a, b word) int { return a.answered.Compare(b.answered) })
 	}
 	return words
 }

@@ -33,6 +33,7 @@ type logged struct {
 	client.Write
 	by, site, booking string // if not those
 	made, committed   int
+	firstMade         int // by its ticket
 	shown, holds      string
 	answer            client.Outcome // unless it was granted
 	answered          string         // to a retry with a ticket, or "-" if that was refused
@@ -55,6 +56,9 @@ func (l logged) entry(n int) *client.Entry {
 	}
 	if l.by == "hq" {
 		by.Rights, e.Site = "dispatcher", cmp.Or(l.site, "office")
+	}
+	if l.firstMade != 0 {
+		e.MadeAt = oClock(l.firstMade)
 	}
 	if l.answered == "-" {
 		e.Answered = &client.Shown{Outcome: client.Rejected}
@@ -353,6 +357,10 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
 		"or has been given another": {[]logged{{Write: book, site: "ridge", made: 9, committed: 12, shown: "B9-18", holds: "B9-18"}, firstCopy}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
 		"a ticket has both answers": {[]logged{{Write: book, made: 9, committed: 12, shown: "A6-18", answered: "B9-18", holds: "B9-18"}}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
+		"the later answer counts, though its copy commits first": {[]logged{
+			{Write: book, firstMade: 6, made: 9, committed: 18, shown: "A6-18", answered: "B9-18", outcome: client.Rejected},
+			{Write: book, made: 6, committed: 18, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
 		"a retry undoes no later edit": {[]logged{
 			booked, {Write: withID("e41:2", amend), made: 8, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}, {Write: withID("e41:3", release), made: 10, shown: "B8-10 A6-8", holds: "B8-10 A6-8"},
 			{Write: withID("e41:2", amend), site: "ridge", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Duplicate},
