@@ -2,7 +2,7 @@
 
 **Decision.** After a step, a voter looks at its links to voters and neighbours, and at only those sites for which the step can have mattered (`replica/wake.go`). Its router considers only the voters, except once in 50 ms.
 
-**Figure.** With 1,000 stand-in sites, each with two links, waking links and routing no longer show in the primary's profile, and working out links' terms takes 1.6% of its lock. Before, 500 sites kept the lock 91% busy even with one chain of frames.
+**Figure.** With 1,000 stand-in sites, each with two links, waking links and routing no longer show in the primary's profile, and working out links' terms takes 1.6% of a core. Before, 500 sites kept the lock 91% busy even with one chain of frames.
 
 **We would undo** nothing here, but the turns could be rarer if every change of a status woke the links itself.
 

@@ -18,9 +18,9 @@ We logged every message between three camps and their voters, and found five cau
 | The standby's QUIC had seen no fast upload, so it opened at 150 KB/s and doubled each second. | 2.4 s | nothing |
 | The standby sought the camp's receipts from the camp's own place in the log, and sent nothing meanwhile. | 0.3 s for each 400,000 commits | It starts from where the log stood when the link opened. |
 | A camp that is far behind can't see in its log what has committed, so it sent its backlog from the start. | as much again as had committed | The standby repeats its `Have` as the backlog arrives. |
-| All sites tried the voters in one order, so those of a voter had the same standby. With five voters in three offices, one survivor got none of the lost office's camps. | | an order by a hash of both names |
+| All sites tried the voters in one order, so those of a voter had the same standby. With five voters in three offices, one survivor got none of the lost office's camps. | | an order by lot, in which the offices alternate |
 
-We found the second only after mending the first, when the time to settle had hardly moved: 15.6 s and then 14.4, with four camps on lost voters.
+We found the second only after mending the first, when the time to settle had hardly moved: 15.6 s and then 14.4, for four camps.
 With three camps, of which one lost its voter, it then went from 11.5 s to 9.0. All are single runs on a crowded machine.
 
 ## Telling a lost voter from a lost packet
@@ -51,7 +51,9 @@ The same look showed that a voter guessed less for all but the first four sites 
 
 So the caution mostly put the overflow off, and made it worse when all probed at once. Sixteen now open at the full rate. An office with far too little uplink loses more in the first second, which could cost an election there; we have not seen one, but have not tried it with real packets.
 
-## A wrong guess
+## Wrong guesses
+
+The order was at first wholly by lot. One site in five then linked to two voters of one office, and needed a third handshake and 2 s more to have a standby of any use. With the offices alternating, the survivors get 37, 37 and 25% of a lost office's camps.
 
 We suspected that a camp which sends writes again would take the answer "I have those" for another camp's work, and fall into sharing its upload, at a round trip for each few ranges. Neither the simulation nor the logs showed that.
 

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -51,14 +52,24 @@ func (d *Directory) seatedVoters() []wire.Member {
 	return voters
 }
 
-// nextVoter takes voters in turn. Each replica has an order of its own. With one order for all, the sites
-// of a voter would have the same standby, and would all turn to that when it is lost.
-func (p *Policy) nextVoter(voters []wire.Member) wire.Member {
-	place := func(m wire.Member) []byte {
-		sum := sha256.Sum256([]byte(p.dir.self.Name + " " + m.Name))
-		return sum[:]
+// inOwnOrder sorts voters so that the offices alternate, since the first two to answer become the source and the standby.
+// Each replica has an order of its own, or else all the sites of a voter would turn to the same standby when it is lost.
+func (p *Policy) inOwnOrder(voters []wire.Member) {
+	byLot := func(a, b string) int {
+		lotA, lotB := sha256.Sum256([]byte(p.dir.self.Name+" "+a)), sha256.Sum256([]byte(p.dir.self.Name+" "+b))
+		return bytes.Compare(lotA[:], lotB[:])
 	}
-	slices.SortStableFunc(voters, func(a, b wire.Member) int { return bytes.Compare(place(a), place(b)) })
+	slices.SortStableFunc(voters, func(a, b wire.Member) int { return cmp.Or(byLot(a.Site, b.Site), byLot(a.Name, b.Name)) })
+	round, taken := map[wire.Member]int{}, map[string]int{}
+	for _, m := range voters {
+		round[m], taken[m.Site] = taken[m.Site], taken[m.Site]+1
+	}
+	slices.SortStableFunc(voters, func(a, b wire.Member) int { return cmp.Compare(round[a], round[b]) })
+}
+
+// nextVoter takes voters in turn.
+func (p *Policy) nextVoter(voters []wire.Member) wire.Member {
+	p.inOwnOrder(voters)
 	p.voterTurn++
 	others := slices.DeleteFunc(slices.Clone(voters), p.dir.isAnchor)
 	if len(others) == 0 || len(others) == len(voters) {

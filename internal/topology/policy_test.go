@@ -184,13 +184,15 @@ func TestTheCampsOfALostOfficeHaveTheirStandbysAllOver(t *testing.T) {
 		self := wire.Member{Name: fmt.Sprint("camp-", i), Site: fmt.Sprint("camp-", i), Role: wire.Camp}
 		p := NewPolicy(NewDirectory(self, voters), nil, rand.New(rand.NewPCG(uint64(i), 1)), 0)
 		source, standby := p.nextVoter(slices.Clone(voters)), p.nextVoter(slices.Clone(voters))
-		if source.Site == "office-1" && standby.Site != source.Site {
+		if standby.Site == source.Site {
+			t.Fatalf("%s tries %s and then %s", self.Name, source.Name, standby.Name)
+		} else if source.Site == "office-1" {
 			standbys[standby.Name]++
 			camps++
 		}
 	}
 	for _, name := range []string{"voter-2", "voter-3", "voter-5"} {
-		if n := standbys[name]; n < camps/4 {
+		if n := standbys[name]; n < camps/5 { // in any order that alternates, the single voter follows a quarter of them
 			t.Errorf("%s stands by for %d of %d camps", name, n, camps)
 		}
 	}
