@@ -3,6 +3,8 @@
 **Decision.** What is left of a write that holds no booking leaves memory for a *shelf*: one file that is never synced, and that each start fills anew
 from the checkpoint (`state/shelf.go`, `store/shelf.go`). Memory still knows which ids are taken, so a new write reads no disk. Every replica starts from a checkpoint, which it loads as a stream.
 
+A cancelled booking takes its order and its request's row along; [one-way-to-apply](one-way-to-apply.md#memory) has those figures.
+
 **Figure.** A laptop with 2 million live bookings takes 109 MB, and 129 MB if they lie among 10 million writes: 18% more, where a fifth was allowed. Without the shelf it took 247 MB.
 
 **We would undo it** if retries of old writes became common on slow disks, since the shelf is read under the replica's lock. If most ids became UUIDs, their index would have to go to disk as well.

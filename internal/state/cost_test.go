@@ -14,6 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/long"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -23,18 +24,21 @@ type history struct {
 	rules   booking.Rules
 	tables  *state.Tables
 	seqs    bayou.Vector
+	lines   int // of each edit
 	entries []bayou.Entry
 }
 
-// newHistory has about so many commits after the fleet's. Each round of writes is answered on a view that lacks the round
-// before it, so that some come out otherwise than they were shown.
-func newHistory(tb testing.TB, mix string, commits int) *history {
-	const camps, clients, round = 3, 60, 1000
+// newHistory has about so many commits after the fleet's. In each round two sides answer writes on views that lack
+// each other's, so that some come out otherwise than they were shown.
+func newHistory(tb testing.TB, mix string, lines, commits int) *history {
+	const camps, clients, round = 3, 60, 20_000
 	habits, err := traffic.HabitsNamed(mix)
 	if err != nil {
 		tb.Fatal(err)
 	}
-	h, world := &history{tb: tb, tables: state.New(), seqs: bayou.Vector{}}, traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps, Habits: habits})
+	h, world := &history{tb: tb, tables: state.New(), seqs: bayou.Vector{}, lines: lines}, traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps, Habits: habits})
+	raise := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.RaiseLevel, Level: release.LevelMax}}}
+	h.commit(&bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "level"}, raise.Encode())
 	for _, w := range world.Fleet() {
 		h.decide(h.accept(h.tables.Overlay(), 1, w))
 	}
@@ -66,8 +70,10 @@ func (h *history) accept(view *state.Overlay, stream bayou.Stream, w client.Writ
 	}
 	h.seqs[stream]++
 	name := bayou.Name{Stream: stream, Seq: h.seqs[stream]}
-	if r.Site = fmt.Sprint("site-", stream%4); r.Op.IsEdit() {
-		r.Lines = []state.Line{{ID: state.LineID(uint64(stream), 1), Epoch: name.Seq}}
+	if r.Site = fmt.Sprint("site-", stream%4); r.HasLines(release.LevelMax) {
+		for n := range uint64(h.lines) {
+			r.Lines = append(r.Lines, state.Line{ID: state.LineID(uint64(stream), 1+n), Epoch: name.Seq})
+		}
 	}
 	h.rules.Tick(time.Unix(1.8e9, 0))
 	if _, taken := view.Lookup(w.ID); !taken {
@@ -82,9 +88,34 @@ func (h *history) decide(w *bayou.Write) {
 	if _, taken := h.tables.Lookup(w.ID); !taken {
 		result, _ = h.rules.Decide(h.tables, w)
 	}
+	h.commit(w, result)
+}
+
+func (h *history) commit(w *bayou.Write, result string) {
 	h.entries = append(h.entries, bayou.Entry{Name: w.Name, ID: w.ID, Result: result})
 	if err := h.tables.Apply(uint64(len(h.entries)), uint64(w.Stream), w.Seq, w.ID, result); err != nil {
 		h.tb.Fatal(err)
+	}
+}
+
+// mustHave fails unless one in a hundred results has so many lines, and as many have each of some effects.
+func (h *history) mustHave(lines int, kinds ...state.EffectKind) {
+	var r state.Result
+	counts := map[state.EffectKind]int{}
+	for _, e := range h.entries {
+		if err := r.Decode(e.Result); err != nil {
+			h.tb.Fatal(err)
+		}
+		for i := range r.Effects {
+			if e := &r.Effects[i]; e.Kind != state.Order || len(e.Lines) == lines {
+				counts[e.Kind]++
+			}
+		}
+	}
+	for _, kind := range append(kinds, state.Order) {
+		if counts[kind] < len(h.entries)/100 {
+			h.tb.Fatalf("only %d of %d results have effect %d", counts[kind], len(h.entries), kind)
+		}
 	}
 }
 
@@ -129,19 +160,26 @@ func memoryNow() (m runtime.MemStats) {
 func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 	long.Only(t)
 	const commits, warmUp = 200_000, 10
-	for mix, most := range map[string]struct{ spelledOut, allocations, allocated, kept float64 }{
-		"usual":   {0.001, 0.15, 68, 15.5},
-		"bad-day": {0.001, 0.23, 170, 78},
+	type load struct {
+		mix   string
+		lines int // sessions gather many while commits lag
+	}
+	for l, most := range map[load]struct{ spelledOut, allocations, allocated, kept float64 }{
+		{"usual", 40}:  {0.001, 0.44, 690, 178},
+		{"usual", 1}:   {0.001, 0.15, 80, 15.5},
+		{"bad-day", 1}: {0.001, 0.23, 170, 78},
 	} {
-		blocks, tables := newHistory(t, mix, commits).numbered(), state.New()
-		tables.SetShelving(state.Shelving{Shelf: &roomyShelf{make([]byte, 0, 100*commits)}})
+		h := newHistory(t, l.mix, l.lines, commits)
+		h.mustHave(l.lines, state.PutNotice, state.PutWant, state.PutResource)
+		blocks, tables := h.numbered(), state.New()
+		tables.SetShelving(state.Shelving{Shelf: &roomyShelf{make([]byte, 0, 400*commits)}})
 		follow(t, tables, blocks[:warmUp])
 		head, spelledOut, before := tables.Head(), tables.SpelledOut(), memoryNow()
 		follow(t, tables, blocks[warmUp:])
 		after := memoryNow()
 		expect := func(what string, total uint64, most float64) {
 			if each := float64(total) / float64(tables.Head()-head); each > most {
-				t.Errorf("%s: %s: %.4f for each commit, where the most was %.4f", mix, what, each, most)
+				t.Errorf("%+v: %s: %.4f for each commit, where the most was %.4f", l, what, each, most)
 			}
 		}
 		expect("results that were read from their text", tables.SpelledOut()-spelledOut, most.spelledOut)
@@ -156,7 +194,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 func BenchmarkFollowNumbers(b *testing.B) {
 	for _, mix := range []string{"usual", "bad-day"} {
 		b.Run(mix, func(b *testing.B) {
-			blocks, commits := newHistory(b, mix, 1_000_000).numbered(), uint64(0)
+			blocks, commits := newHistory(b, mix, 1, 1_000_000).numbered(), uint64(0)
 			for b.Loop() {
 				tables := state.New()
 				follow(b, tables, blocks)
