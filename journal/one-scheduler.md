@@ -88,4 +88,4 @@ With the first two, and others' work on applying and on waking links, the lock t
 
 The draft is the limit of the rate in the rig. An office's write waits for two round trips and two syncs, about 90 ms, then for 3,000 to 4,000 writes at the draft, and three or four times for a lock that is 70 to 80% busy by the clock.
 Five voters can't have less than about 7,500 writes under way, in parts of 1,024. A follower applies commits in the same turn at the lock in which it answers the primary, so a slow one that every commit needs still sets the pace.
-On the virtual machines, whose cores are half as fast, clients took a fifth of the primary's processor time, and its lock was 71% busy at 35,000 a second. Outside the lock, over a fifth of their cost was decoding session tokens, of which a client sends one for each request that overlapped.
+On [the virtual machines](where-the-time-goes.md), whose cores are half as fast, clients took a fifth of the primary's processor time, and its lock was 71% busy at 35,000 a second. Outside the lock, over a fifth of their cost was decoding session tokens, of which a client sends one for each request that overlapped.
