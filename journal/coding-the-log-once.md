@@ -57,14 +57,16 @@ So the rule no longer looks at the log. A site has a backlog if its status says 
 
 ## Coding ahead
 
-We thought that coding on demand would do, since one core codes 300,000 commits a second and a `geo` link carries 150,000. On the 64 machines of the real return, cores were half as fast and shared their caches: each voter spent a whole core on the million missed commits, at about 8 µs each.
+We thought that coding on demand would do, since one core codes 300,000 commits a second and a `geo` link carries 150,000. On the 64 virtual machines of [the real return](where-the-time-goes.md), cores were half as fast and shared their caches: each voter spent a whole core on the million missed commits, at about 8 µs each.
 The median downlink stood at 7 Mbit/s of 10, and camps on a voter whose host was crowded got 1 to 2. So a voter now codes each stretch when it is complete, in whole segments, and keeps two million commits. It pauses while any site has a backlog.
 If live links have had the stretch in whole segments, their span is kept as it is. A return still codes from where the camps stand to the next span, and the stretch at the head. Nothing is kept across a restart.
+
+In one run, 30 stand-ins on `geo` lacked 980,000 commits. The followers then spent 1.3 s each on coding during the return, and the primary 2.6, where all of it would have taken about 5. We have no pair of runs for this change by itself.
 
 ## Receipts
 
 Each camp's search used to decode every page of 4,096 commits that had one of its own. With fair shares at the primary that is every page, for every camp. A page is now sorted by stream once (`antientropy/index.go`), and a camp takes only its own commits from it.
-The last 16 pages are kept whole, and of 1,024 only each stream's last write. On the 64 machines the search took 1 to 3% of a voter's time.
+The last 16 pages are kept whole, and of 1,024 only each stream's last write. On the virtual machines the search took 1 to 3% of a voter's time.
 
 ## What it gains
 
@@ -77,6 +79,8 @@ The two builds differ only by the chain and the sorted pages.
 | the chain | 78, 72, 80 | 52, 48, 57 | 36, 43, 34 |
 | bad day, before | 169, 147, 150 | 129, 106, 110 | 21, 21, 22 |
 | the chain | 129, 119, 133 | 91, 77, 89 | 22, 27, 21 |
+
+On the virtual machines, before it coded ahead, each surviving voter spent 17 to 20 s on coding some 2.5 million commits. That is once each, at the speed of those cores. A camp downloaded 25.6 MB, where it took 26 with 027dbb4e; the runs had different live loads, so that is no exact comparison.
 
 In a quieter minute 027dbb4e made 39,900 a second at 92 µs, and the chain, with cheaper cancels, 49,700 at 69.
 
