@@ -183,6 +183,9 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 			}
 		}
 		expect("results that were read from their text", tables.SpelledOut()-spelledOut, most.spelledOut)
+		if !long.Sweeps() {
+			continue // the race detector changes what is allocated
+		}
 		expect("allocations", after.Mallocs-before.Mallocs, most.allocations)
 		expect("bytes allocated", after.TotalAlloc-before.TotalAlloc, most.allocated)
 		expect("bytes kept", after.HeapAlloc-before.HeapAlloc, most.kept)
