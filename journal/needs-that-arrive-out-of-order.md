@@ -42,7 +42,7 @@ We had hoped for one cause. There were three, and each was an exception that som
 
 Each case has a scripted test in `internal/booking` that fails without its fix. The model and the independent check have each rule again.
 
-Coverage showed that 60 mixed seeds of the simulation reach hardly any of the new branches: it seldom lets a booking be diverted twice, or gives a plan two amends of one booking. So the rules and the model now also play short days about one request, with no network, at 8 ms a day (`TestTheModelAgreesOnRequestsWhoseWritesChangePlaces`). The two agreed on every list in the first 4,188 days. The next differed in a past slot, where the model counted a step that its plan had passed over, and we mended the model.
+Coverage showed that 60 mixed seeds of the simulation reach hardly any of the new branches: it seldom lets a booking be diverted twice, or gives a plan two amends of one booking. So the rules and the model now also play short days about one request, with no network, at 8 ms a day (`TestTheModelAgreesOnRequestsWhoseWritesChangePlaces`). The two agreed on every list in the first 4,188 days. The next differed in a past slot, where the model took the later of a plan's two amends for the last word and the frozen rule takes the first. We mended the model.
 
 **We made one regression, and a test in the browser caught it.** A step that its plan passes over has no row of its booking. Its lost part thus became its only row, the booking's history lost the step, and the page's next edit, which names it as its version, was refused as `changed`. The result's attribute now names the booking in that case.
 

@@ -159,7 +159,7 @@ func (m *Model) catchUp(e *client.Entry, b *record, owner, ifVersion string, rel
 // forgone returns the unsettled time of an edit for which the last amend that was shown it has been overtaken.
 func (m *Model) forgone(e *client.Entry, b *record) (forgone []slot) {
 	for _, d := range b.history {
-		passedOver := !d.changed && slices.ContainsFunc(b.history, func(o *deed) bool { return o.commit == d.commit && o.changed }) // by its plan
+		passedOver := slices.ContainsFunc(b.history, func(o *deed) bool { return o.commit == d.commit && o.changed && m.stepIndex(o) < m.stepIndex(d) })
 		if !amendsSlots(d.Write) || m.lacked(d) || d.commit == m.commit || passedOver {
 			continue
 		}
@@ -170,6 +170,14 @@ func (m *Model) forgone(e *client.Entry, b *record) (forgone []slot) {
 	}
 	unsettled := m.asStored(e.Shown.Unsettled)
 	return without(unsettled, without(unsettled, forgone))
+}
+
+// stepIndex returns a deed's place in its plan. Of a plan's amends of one booking, the first is the last word on forgone time.
+func (m *Model) stepIndex(d *deed) int {
+	if plan := m.record(m.record(d.Write.ID).plan).write; plan != nil {
+		return slices.IndexFunc(plan.Steps(), func(s client.Step) bool { return s.ID == d.Write.ID })
+	}
+	return 0
 }
 
 // isFollowedByAmend reports whether a later amend with needs bounds a release, though it may have changed nothing.
