@@ -7,6 +7,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -65,7 +66,7 @@ func (f *forger) draft(id string, stamp bayou.Stamp, body string) *bayou.Write {
 }
 
 func (f *forger) hello() wire.Hello {
-	return wire.Hello{Self: wire.Member{Name: f.id.Name, Role: wire.Laptop, Site: "camp-1"}}
+	return wire.Hello{Build: release.This(), Self: wire.Member{Name: f.id.Name, Role: wire.Laptop, Site: "camp-1"}}
 }
 
 // link sends messages on a new link, which stays open until the test ends or the next is made.

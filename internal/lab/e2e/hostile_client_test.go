@@ -18,6 +18,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
 	"emberline/internal/node"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -154,7 +155,7 @@ func TestOversizedRequestsAndBombsStoreNothing(t *testing.T) {
 
 	// A carried file's frames are inflated, so this bomb is signed with a stolen key.
 	thief := l.laptopKey("thief")
-	hello := wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}
+	hello := wire.Hello{Build: release.This(), Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}
 	l.expectNotCarried(victim, l.carriedBy(thief, hello, wire.Writes{{Body: strings.Repeat("x", bombBytes)}}), "bad frame")
 
 	if after := l.status(victim); after.Digest != before.Digest || after.TentativeSeen != before.TentativeSeen {

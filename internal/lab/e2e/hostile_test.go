@@ -14,6 +14,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
 	"emberline/internal/origin"
+	"emberline/internal/release"
 	"emberline/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 	l := upAlone(t, cluster.Spec{Voters: 3, Camps: 1})
 	intruder := l.laptopKey("intruder")
 
-	hello := wire.Hello{Self: wire.Member{Name: intruder.Name, Role: wire.Laptop, Site: "nowhere"}}
+	hello := wire.Hello{Build: release.This(), Self: wire.Member{Name: intruder.Name, Role: wire.Laptop, Site: "nowhere"}}
 	name := bayou.Name{Stream: 7, Seq: 1}
 	next := bayou.CSN(l.status("voter-1").Commit + 1)
 	attacks := map[string][]byte{
@@ -30,7 +31,7 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 		"a frame of a terabyte": binary.AppendUvarint(frames(hello), 1<<40),
 		"no Hello":              frames(wire.Have{}),
 		"a second Hello":        frames(hello, hello),
-		"a voter's name":        frames(wire.Hello{Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
+		"a voter's name":        frames(wire.Hello{Build: release.This(), Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
 		"a word in the group":   frames(hello, wire.Group{1}),
 		"an unsigned write":     frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
 		"a commit of nothing":   frames(hello, wire.Commits{Block: bayou.Block{First: next, Entries: []bayou.Entry{{Name: name}}}}),

@@ -15,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -271,7 +272,7 @@ func TestRevokedPeerIsToldNothing(t *testing.T) {
 	thief := l.laptopKey("thief")
 	l.submit(l.at("voter-1"), client.Write{ID: "admin:1", Revoke: &client.Revoke{Replica: thief.KeyID().String()}})
 	l.settle()
-	hello := frames(wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}, wire.Status{Follow: true})
+	hello := frames(wire.Hello{Build: release.This(), Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}, wire.Status{Follow: true})
 	for _, name := range l.running() {
 		conn := l.dialAs(thief, name)
 		l.limit(conn)

@@ -10,6 +10,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
+	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -29,7 +30,7 @@ func stealServer(t *testing.T) (office, camp, laptop *computer) {
 	listener, err := tls.Listen("tcp", camp.peer, id.ServerTLS())
 	camp.must(err)
 	t.Cleanup(func() { listener.Close() })
-	hello := wire.Hello{Self: wire.Member{Name: id.Name, Role: wire.Camp, Site: "camp-1"}}
+	hello := wire.Hello{Build: release.This(), Self: wire.Member{Name: id.Name, Role: wire.Camp, Site: "camp-1"}}
 	allIsWell := wire.Status{Hops: 2, Ready: true, Primary: "somebody"}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

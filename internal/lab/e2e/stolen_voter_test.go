@@ -14,6 +14,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -93,7 +94,7 @@ func (v formerVoter) tell(addr string, writes wire.Writes) {
 	v.must(err)
 	v.t.Cleanup(func() { conn.Close() })
 	self := wire.Member{Name: v.id.Name, Role: wire.Voter, Site: "nowhere"}
-	v.must(conn.Send(conn.Encode([]wire.Message{wire.Hello{Self: self}, wire.Have{}, writes})))
+	v.must(conn.Send(conn.Encode([]wire.Message{wire.Hello{Build: release.This(), Self: self}, wire.Have{}, writes})))
 }
 
 // The thief reaches a voter that has not heard, both through a laptop and by himself. That voter
