@@ -47,6 +47,7 @@ type audit struct {
 	tally traffic.Tally
 	fates map[string]*fate // by id
 
+	judged    *receipt // of the write at hand
 	keepShown bool
 	standing  standingTally
 }
@@ -108,7 +109,7 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 
 func newAudit(l *ledger) *audit {
 	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len()), keepShown: l.keepShown}
-	a.rules.FromResults = true
+	a.rules.FromResults, a.rules.Unlikely = true, a.isUnlikely
 	a.standing.broken = map[string]client.Cause{}
 	for r := range l.all {
 		if w := new(client.Write); bytes.Contains(r.write, []byte(`"put_resource"`)) && json.Unmarshal(r.write, w) == nil {
@@ -122,6 +123,16 @@ func newAudit(l *ledger) *audit {
 		}
 	}
 	return a
+}
+
+// isUnlikely guesses that the write at hand was accepted without another: that came later, or on the other side of a cut.
+func (a *audit) isUnlikely(id string) bool {
+	other, own := a.fates[id].first, a.judged
+	if own == nil || other.phase == historyPhase {
+		return false
+	}
+	apart := own.phase == backlogPhase || own.phase == missedPhase && other.phase == backlogPhase
+	return other.at > own.at+time.Second || apart && other.replica.Site != own.replica.Site
 }
 
 // A logPage is a run of results, with the writes that the ledger has for them.
@@ -210,7 +221,7 @@ func (a *audit) replay(page logPage) error {
 			}
 			continue
 		}
-		if known.commit == 0 {
+		if a.judged = known.first; known.commit == 0 {
 			a.standing.add(known.first, &entry)
 		} else {
 			a.standing.addCopy(entry.Result)

@@ -72,13 +72,10 @@ func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways []
 		ways = [][]slot{slices.Clone(shown)}
 	} else if has(wanted) && without(since(held, m.asker.cut), wanted) != nil {
 		ways = [][]slot{wanted}
+	} else if has(wanted) { // it has asked again for just what it holds, which stands if no fallback is better
+		ways = m.fillInDoubt(needs, wanted)
 	} else {
-		ways = m.fillInDoubt(needs)
-	}
-	for i, way := range ways {
-		if way == nil && has(wanted) { // it has asked again for just what it holds, and no fallback is better
-			ways[i] = wanted
-		}
+		ways = m.fillInDoubt(needs, nil)
 	}
 	return ways
 }
@@ -219,14 +216,16 @@ func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot
 	now, known := m.fleet.get(need.Resource)
 	got := slices.DeleteFunc(slotsOf(m.asker.got), func(g slot) bool { return g.choice != s.choice || g.end != s.end })
 	isGot := func(s slot) bool { return slices.Contains(got, s) }
-	for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
-		if m.asker.doubt == someDoubt && (slices.ContainsFunc(found, isGot) || len(got) == 0 && !certain) {
+	some, tried := m.asker.doubt == someDoubt, 0
+	for _, from := range slices.Backward(m.fleet.sent[m.fleet.fold(need.Resource)]) {
+		if some && (tried == likelyPlacesMax || slices.ContainsFunc(found, isGot) || len(got) == 0 && !certain) {
 			break
-		} else if known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
+		} else if some && m.Unlikely != nil && m.Unlikely(from.by) || known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
 			continue
 		}
+		tried++
 		more, sure := m.searchFrom(&from.at, f, s, taken)
-		more = slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) || m.asker.doubt == someDoubt && !isGot(s) })
+		more = slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) || some && !isGot(s) })
 		found, certain = append(found, more...), certain && sure
 	}
 	return found, certain
@@ -238,15 +237,22 @@ type doubt int
 
 const (
 	noDoubt   doubt = iota // where it is now
-	someDoubt              // or the first other place that could explain the result
+	someDoubt              // or one of the last likely places, if that could explain the result
 	allDoubt               // or wherever it was ever sent
 )
 
-// fillInDoubt is fill with no more doubt than the result takes.
-func (m *Model) fillInDoubt(needs []client.Need) [][]slot {
+const likelyPlacesMax = 100
+
+// fillInDoubt is fill with no more doubt than the result takes. A write that can't be filled gets the given slots, if any.
+func (m *Model) fillInDoubt(needs []client.Need, otherwise []slot) [][]slot {
 	defer func() { m.asker.doubt = noDoubt }()
 	for got := slotsOf(m.asker.got); ; m.asker.doubt++ {
 		ways := m.fill(needs, nil)
+		for i, way := range ways {
+			if way == nil {
+				ways[i] = otherwise
+			}
+		}
 		if !m.FromResults || m.asker.places != nil || m.asker.doubt == allDoubt || slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, got) }) {
 			return ways
 		}

@@ -26,6 +26,8 @@ type Model struct {
 	FromResults bool
 	// Unseen, unless it is nil, reports whether the replica that accepted the next entry can't have had a unit where a write put it.
 	Unseen func(write, resource string) bool
+	// Unlikely is like Unseen, but only a guess that saves time: it changes no verdict.
+	Unlikely func(write string) bool
 	// Lacked, unless it is nil, reports whether the primary lacked the request of an earlier commit, and so its site.
 	Lacked func(commit uint64) bool
 
