@@ -225,7 +225,7 @@ func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot
 		}
 		tried++
 		more, sure := m.searchFrom(&from.at, f, s, taken)
-		more = slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) || some && !isGot(s) })
+		more = slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) || m.asker.doubt < allDoubt && !isGot(s) })
 		found, certain = append(found, more...), certain && sure
 	}
 	return found, certain
@@ -238,7 +238,8 @@ type doubt int
 const (
 	noDoubt   doubt = iota // where it is now
 	someDoubt              // or one of the last likely places, if that could explain the result
-	allDoubt               // or wherever it was ever sent
+	muchDoubt              // or wherever it was ever sent, but only for the slots that the write got
+	allDoubt               // or for any, which multiplies the ways to fill several needs
 )
 
 const likelyPlacesMax = 100
