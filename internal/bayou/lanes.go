@@ -120,14 +120,24 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	g.left.Store(int32(len(g.lots)))
 	g.wake(0)
 	g.round.Close(func(i int) (id, result string) {
-		for waits := 1; !g.done[g.links[i].lot].Load(); waits++ {
-			if !g.lanes[0].guessLot(g) && waits%4096 == 0 {
-				runtime.Gosched()
-			}
-		}
+		g.await(&g.done[g.links[i].lot])
 		return g.writes[i].ID, g.guesses[i].result
 	})
 	return len(g.writes)
+}
+
+// await has the draft guess too until a lot is done. If none is left to take, it spins, since the last ones end within microseconds.
+func (g *guesser) await(done *atomic.Bool) {
+	for !done.Load() && g.lanes[0].guessLot(g) {
+	}
+	if done.Load() {
+		return
+	}
+	for until := g.Now() + waitMax; !done.Load(); {
+		if g.Now() > until {
+			runtime.Gosched()
+		}
+	}
 }
 
 // wake starts the lanes that have stopped. Each waits so long for a round, and stops when that has no lot left.
