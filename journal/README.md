@@ -30,6 +30,8 @@ These rival designs were built and measured, and can be checked out:
 | [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
 | [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
 | [Proposing](primary.md) | one block at a time | 5eb7ea6 | a pipeline |
+| [Lanes between rounds](deciding-on-several-cores.md#waking-the-lanes) | yielding until the next | a882bbc3 | a short spin |
+| | never waiting | 91f35393 | the same |
 | [A backlog on a paced socket](first-round-trips.md#slow-start) | CUBIC until the first loss | 0e9bd8c | BBR |
 
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.

@@ -3,7 +3,7 @@
 **Decision.** In a flood, *lanes* on other cores guess at the results of the primary's next 256 writes, all against the same tables. The draft then takes the writes in order. It applies a guess unless an earlier write has changed something that the lane read, and otherwise decides the write itself (`bayou/lanes.go`, `state/round.go`, `state/lane.go`).
 So the order and every result are those of deciding one by one, and the rules are written once.
 
-**Figure.** FIGURE
+**Figure.** With four lanes, which is what a voter of 8 cores uses, a write takes the draft 6.9 µs in place of 10.6 on the usual mix, and 7.7 in place of 14.2 on a bad day. That is 1.5 and 1.85 times the rate, for 1.7 and 1.35 times the processor. **We had aimed at 2.5 to 3, and needed 1.8.** [The end](#what-stands-in-the-way) says why it is less.
 
 **We would undo it** if a voter's cores were scarcer than its draft. A machine with fewer than six gets no lanes, and nor does a batch of fewer than 128 writes.
 
@@ -30,9 +30,10 @@ A position in a stream needs no check: whatever their results, the round's earli
 - The simulation runs one lane on every batch, decides each guess again, and panics if the two differ.
 - `BenchmarkDecide` compares a hash of all results, and the state's sum, on returns of 200,000 to 500,000 writes.
 
-MUTATIONS
+We took out 32 notes and checks in turn, and the tests of lanes caught 21. Three of the others are on paths that no lane takes. The remaining eight are mostly covered by a second note, as when a booking's notices are read together with its record. So the tests are evidence, and no proof.
+Their first version caught fewer, since it had no retries, too few arguments that meant anything, and no search that went by what an earlier one had found taken.
 
-That test also found a real race: an overlay adds to the lists' index, if the tables have one. A draft's never had, but a round now drops it all the same.
+The test by reflection also found a real race: an overlay adds to the lists' index, if the tables have one. A draft's never had, but a round now drops it all the same.
 
 ## Options
 
@@ -43,13 +44,13 @@ Prototypes on 027dbb4e came first. These are times the serial rate on recorded r
 | Rounds, 8 lanes that sleep | 1.8 | 1.8 | 1.5× | Built. The figure includes 1.3 from cheaper cancels, which the serial draft now has too. |
 | Rounds, 8 lanes that spin throughout | 2.1 | 2.0 | 3.4× | A voter has other work for those cores. |
 | A private part of the state for each of 6 lanes | 2.5 | 2.3 | 3× | It needs 8 free cores, six forks of the state and 1,000 lines. |
-| Rounds without chains | 1.1 (estimated from 11.9 µs against 7.3) | | | 22% are decided again. |
+| Rounds without chains | | | | 22% are decided again, and a write takes 11.9 µs in place of 7.3. |
 | Interleaving the sites, so that chains are rare | | | | It gains 1 to 10%, and changes the order. |
 
 **Overlapping one round's applying with the next round's guessing** was only weighed. Lanes can't read tables that are changing, so they need a second copy, and that copy must itself apply every commit while nobody reads it. If applying takes A and the rules D, a write then still takes A + D/lanes. It hides only the checks and the writes that are decided again, and costs one more applying.
 A whole copy for each lane has the same bound. A fork for each block took the rules from 11.3 µs to 16.6 in an earlier trial. Only applying by shard lowers A.
 
-**The size of a round.** With 128 writes 4.5% were decided again, with 256 5.7%, with 512 7.5% and with 1,024 10.2%. Such a write costs about twice the usual, since nothing has been fetched for it. None of those sizes was clearly the fastest on a busy machine.
+**The size of a round.** With 128 writes 4.5% were decided again, with 256 5.7%, with 512 7.5% and with 1,024 10.2%. Such a write costs about twice the usual, since nothing has been fetched for it.
 
 **Why guesses fail,** in 200,000 writes of each mix, before lanes took retries:
 
@@ -67,12 +68,23 @@ A whole copy for each lane has the same bound. A fork for each block took the ru
 A round's guessing lasts under a millisecond, and on a virtual machine to wake a thread takes a good part of that. Go also wakes its threads one after another.
 
 - **Waiting with `runtime.Gosched` was our worst guess** (a882bbc3). We thought that a lane which yields costs nothing that others want. It took 11 µs a commit in the scheduler, nearly as much as the rules, and 6.4 of a real primary's 80 processor-seconds. On a quiet machine it gave only 1.35 times with six lanes, and 1.75 with eight.
-- **Not waiting at all** (NOWAIT) costs the least. In `bench voters` on a busy machine it took the draft's goroutine from 11.2–11.8 µs to 9.9–10.8, and the rate did not change.
-- **Waking them 96 writes ahead, to spin for at most 0.5 ms,** is what stands.
+- **Not waiting at all** (91f35393) costs the least. In `bench voters` on a busy machine it took the draft's goroutine from 11.2–11.8 µs to 9.9–10.8, and the rate did not change.
+- **Waking them a few writes ahead, to spin** for a short time, is what stands. It began with 96 writes and 0.5 ms (01842e1f), which was needlessly dear.
 
-KNOBS
+These are `BenchmarkDecide` on 200,000 writes of recorded returns of 24 camps, with 8 cores of a machine that was nearly idle. The variants took turns. Each cell has three runs in µs a write, and then their mean processor time.
 
-A machine that is oversubscribed can't time any of this. A woken thread there waited 0.3 to 1 ms for a core, and the same build gave anything from 1.0 to 1.8 times. With the early waking, `bench voters` on a bad day went from 53,200 and 49,000 commits a second to 53,500 and 51,600 there, and the primary's processor time from 85 µs a commit to 98.
+| lanes | round | woken ahead | usual | bad day |
+|-|-|-|-|-|
+| none | | | 12.8, 8.7, 10.4 (10.8) | 14.3, 15.4, 13.1 (14.5) |
+| **4** | **256** | **40 writes, 0.3 ms** | 7.2, 6.2, 7.4 (18.0) | 8.9, 7.7, 6.4 (19.6) |
+| 6 | 256 | not at all | 9.5, 7.4, 6.8 (19.3) | 8.1, 9.9, 6.0 (20.3) |
+| 6 | 256 | 40 writes, 0.3 ms | 7.5, 6.9, 6.0 (20.8) | 7.1, 8.2, 5.7 (21.7) |
+| 6 | 256 | 96 writes, 0.5 ms | 7.4, 7.1, 6.5 (25.3) | 7.4, 7.3, 5.9 (25.2) |
+| 6 | 512 | 40 writes, 0.3 ms | 5.8, 6.2, 6.5 (18.6) | 8.1, 7.3, 6.3 (20.9) |
+
+Six lanes are little faster than four, and a real primary has other work for half its cores. Rounds of 512 did well here. We kept 256, because many more guesses fail in a real return than in these recordings.
+
+A machine that is oversubscribed can't time any of this. A woken thread there waited 0.3 to 1 ms for a core, and lanes gave anything from 1.0 to 1.7 times. With six lanes woken 96 writes ahead, `bench voters` on a bad day went from 53,200 and 49,000 commits a second to 53,500 and 51,600 there, and the primary's processor time from 85 µs a commit to 98.
 
 ## Serial work that went
 

@@ -41,9 +41,9 @@ const (
 	// roundMin is more than a calm primary takes at a time. Lanes cost more in all than they save, so they are for floods.
 	roundMin = 128
 	// To wake the lanes can take as long as they then work, so that begins when so many writes of a round are left.
-	wakeAhead = 96
+	wakeAhead = 40
 	// waitMax is how long a lane then spins for the next round. To yield instead costs more than the rules do.
-	waitMax = 500 * time.Microsecond
+	waitMax = 300 * time.Microsecond
 	// After a round in which most guesses have failed, as when a fleet is loaded, so many writes are decided without.
 	pauseWrites = 4 * roundMax
 )
