@@ -4,6 +4,7 @@
 So the order and every result are those of deciding one by one, and the rules are written once.
 
 **Figure.** With four lanes, which is what a voter of 8 cores uses, a write takes the draft 6.9 µs in place of 10.6 on the usual mix, and 7.7 in place of 14.2 on a bad day. That is 1.5 and 1.85 times the rate, for 1.7 and 1.35 times the processor. **We had aimed at 2.5 to 3, and needed 1.8.** [The end](#what-stands-in-the-way) says why it is less.
+With 58 real camps the draft's goroutine went from about 25 µs a commit to 15.5. That is one run of fae6cd83, which had six lanes and cheaper applying too. The present settings have been timed neither there nor on a machine that had nothing else to do.
 
 **We would undo it** if a voter's cores were scarcer than its draft. A machine with fewer than six gets no lanes, and nor does a batch of fewer than 128 writes.
 
