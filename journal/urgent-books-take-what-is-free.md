@@ -86,6 +86,9 @@ The slowest that doesn't wait is the one made as the link returns, which takes a
 
 The camp no longer decides a book a second and a third time to see whether it would fare worse ahead. The overlay no longer notes the slots that tentative writes vacate. The summary's excepted bookings and places are gone, and so are exact marks.
 
+**One thing went that was needed.** Those notes also kept an urgent book behind a waiting book whose time a later edit had given back. Say that a crew books 8 to 20 in a dark camp and then releases from 12, and another crew urgently books 13 to 18. The view has that time free, but the first book still asks for it, and now came second. It lost its cover in seven ways of seven that we tried, and twice its unit too. Our figures above counted only what the urgent book gets.
+The index now has the slots of covered writes, and an urgent write that overlaps one queues. Without a cover the first book still loses the clash, and its crew is told. It then gets a fallback, or with `keep` or worked time is revived by its edit. Otherwise it has no unit. To spare it too would make more urgent books wait, and we have not measured how many.
+
 We had hoped to delete the index of the backlog too. But an urgent edit must not pass a waiting write that names its booking, and to read 200,000 writes for that [held every request up](bugs/an-urgent-write-held-every-request-up.md). The index is also what lets a book go without a view.
 
 The hint keeps the layout of the old summary, so each release reads the other's. A primary of release 0.3.1 declines more, as it always did.

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -66,6 +67,25 @@ func coveredInTheWay(view state.Reader, id string, req *Request) string {
 			for _, c := range view.Claims(unit, s.Window, claimsJudgedMax) {
 				if b, _ := view.Booking(c.Booking); b.Tentative && b.Version != id && view.Sure(b.Version) {
 					return c.Booking
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// coveredEarlier is the same for a slot that a later waiting edit has given back. The view has that free, but the covered write still asks for it.
+func (b *Backlog) coveredEarlier(id string, req *Request) string {
+	for _, s := range req.mayTake(b.Tentative) {
+		unit := sumOf(s.Resource)
+		for _, stream := range slices.Sorted(maps.Keys(b.Index.streams)) {
+			for _, c := range b.Index.streams[stream].covers {
+				if !c.Overlaps(s.Window) || c.unit != unit && s.Choice != state.AnyUnit {
+					continue
+				}
+				var covered Request
+				if w := b.Writes.Find(bayou.Name{Stream: stream, Seq: c.seq}); w.ID != id && covered.Decode(w.Body) == nil {
+					return cmp.Or(covered.Booking, w.ID)
 				}
 			}
 		}

@@ -60,6 +60,33 @@ func TestAnUrgentWriteDoesNotPassACoverOfTheSlotThatItsTicketShows(t *testing.T)
 	}
 }
 
+func TestAnUrgentWriteDoesNotPassACoverOfTimeThatWasGivenBackSince(t *testing.T) {
+	a := newAbsence(t)
+	long, short := wanting("A", 100, "C"), wanting("A", 100)
+	long.Needs[0].End, short.Op, short.Booking = 300, Amend, "covered"
+	a.blind("covered", long, "booked A, covered")
+	a.blind("shortened", short, "booked A")
+	waiting := newPlainBacklog()
+	for _, w := range a.backlog {
+		waiting.add(w.Stream, w.ID, w.Body)
+	}
+	index := new(BacklogIndex)
+	queues := func(id, unit string, start state.Minute) bool {
+		r := wanting(unit, start)
+		r.Site, r.Accepted = "camp", 1
+		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: unit, Window: r.Needs[0].Window}}}
+		b := Backlog{Committed: a.Tables, Tentative: a.view, Whole: true, Writes: waiting, Index: index}
+		_, why := a.rules.AsUrgent(&b, id, &r)
+		return why != ""
+	}
+	equal(t, "whether it queues for that time", queues("h7:1", "A", 200), true)
+	equal(t, "for a later time", queues("h7:1", "A", 300), false)
+	equal(t, "for another unit", queues("h7:1", "B", 200), false)
+	equal(t, "as a copy of the covered write", queues("covered", "A", 200), false)
+	waiting.final[7] = 1
+	equal(t, "once the covered write is final", queues("h7:1", "A", 200), false)
+}
+
 func TestAnUrgentEditDoesNotPassItsAuthorsPlanThatTestsTheBooking(t *testing.T) {
 	f := newFire(t)
 	f.do("a:1", wants("A60-120"), "booked A60-120")
