@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -62,6 +63,25 @@ func (p *plainBacklog) passed(id string) (last bayou.Vector, marked []string) {
 	return last, marked
 }
 
+func marksOf(names []string) string {
+	var marks []byte
+	for _, name := range names {
+		marks = binary.BigEndian.AppendUint16(marks, markOf(name))
+	}
+	return string(marks)
+}
+
+func marksWithin(some, all string) bool {
+	has := map[string]bool{}
+	for ; all != ""; all = all[2:] {
+		has[all[:2]] = true
+	}
+	for some != "" && has[some[:2]] {
+		some = some[2:]
+	}
+	return some == ""
+}
+
 func (p *plainBacklog) othersName(booking, id string) bool {
 	var req Request
 	return slices.ContainsFunc(p.waiting(), func(w *bayou.Write) bool {
@@ -114,7 +134,9 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 			b.Index.Update(p, math.MaxInt)
 			id, name := backlogName(rng, names), backlogName(rng, names)
 			hint := readPassed(b.passedHint(id, nil))
-			if last, marked := p.passed(id); !maps.Equal(hint.last, last) || slices.ContainsFunc(marked, func(name string) bool { return !hint.has(name) }) {
+			last, marked := p.passed(id)
+			_, withOwn := p.passed("no write's") // the write's own copies may be marked too
+			if !maps.Equal(hint.last, last) || len(last) > 0 && (hint.unmarked || !marksWithin(marksOf(marked), hint.marks) || !marksWithin(hint.marks, marksOf(withOwn))) {
 				t.Fatalf("seed %d, step %d: the hint is %+v, for writes up to %v that act on %v", seed, step, hint, last, marked)
 			}
 			got, want := b.othersName(name, id), p.othersName(name, id)

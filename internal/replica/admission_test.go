@@ -100,6 +100,49 @@ func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
 	}
 }
 
+// commitAfter lets the primary commit all that it has now, once some time has passed.
+func commitAfter(g *rig, d time.Duration) {
+	all := g.db.head() + bayou.CSN(g.db.log.Uncommitted())
+	for g.pass(d, nil); g.db.head() < all && g.doOne(Drafting); {
+		g.work()
+	}
+}
+
+func TestSlowCommitsKeepTheQueueAtOneMessage(t *testing.T) {
+	g, full := stalledPrimary(t), antientropy.OfferQuota.Writes
+	camps := campsAt(g, 9)
+	returning, staying := camps[:8], camps[8]
+	for _, c := range returning {
+		c.offer(full)
+		c.offer(full)
+	}
+	for range 2 * len(returning) {
+		if first, second := staying.offer(30), staying.offer(30); !first || !second || g.db.log.Uncommitted() > full+60 {
+			t.Fatalf("the camp that stays has got %d writes in, and %d are queued", staying.taken(), g.db.log.Uncommitted())
+		}
+		commitAfter(g, voterLimits.Delay+planEvery)
+	}
+	if last := returning[len(returning)-1]; last.taken() < partWrites {
+		t.Errorf("the last camp has got %d writes in", last.taken())
+	}
+}
+
+func TestAVoterTakesInMoreWhileCommitsAreQuick(t *testing.T) {
+	g := stalledPrimary(t)
+	camp := campsAt(g, 1)[0]
+	for range 16 {
+		camp.offer(antientropy.OfferQuota.Writes)
+	}
+	var queued []int
+	for range 6 {
+		queued = append(queued, g.db.log.Uncommitted())
+		commitAfter(g, 0)
+	}
+	if queued[0] != partWrites || slices.Min(queued[1:]) <= satedWrites || slices.Max(queued) > satedWrites+2*partWrites {
+		t.Errorf("it had %v writes queued", queued)
+	}
+}
+
 func TestEveryReturningCampGetsItsFirstWritesInSoon(t *testing.T) {
 	g := stalledPrimary(t)
 	camps := campsAt(g, 8)
@@ -304,7 +347,7 @@ func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
 		after += serve(g, camps)
 	}
 	// The others aren't shut out, and all take turns once the write has committed.
-	if others := strings.ReplaceAll(until, "3", ""); len(others) > 6 || shutOut || strings.Count(after, "3") > 4 {
+	if until != "3333333333333133233333333301" || shutOut || after != "201323012301" {
 		t.Errorf("the camps were served in the order %s, and then %s", until, after)
 	}
 }

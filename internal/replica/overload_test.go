@@ -24,8 +24,8 @@ func TestAVoterReadsPastABacklogForTheCampsRepliesWithoutTakingIt(t *testing.T) 
 	for range messages {
 		camp.offer(full) // which fails if a reply would lie unread behind the backlog
 	}
-	if taken := left.db.log.Uncommitted(); taken > full {
-		t.Errorf("it has taken %d writes", taken)
+	if taken := left.db.log.Uncommitted(); taken > full || left.db.head() != head {
+		t.Errorf("it has taken %d writes, and %d have committed already", taken, left.db.head()-head)
 	}
 	if n.run(15 * time.Second); left.db.head() != head+bayou.CSN(messages*full) {
 		t.Errorf("%d writes have committed in the end", left.db.head()-head)

@@ -64,8 +64,9 @@ type camp struct {
 	decoder wire.Decoder
 
 	frames        int
-	shared        int // commits
-	bytes, wasted int // the latter are of frames that brought nothing new
+	moved         bool // the link has brought something new
+	shared        int  // commits
+	bytes, wasted int  // the latter are of frames that brought nothing new
 }
 
 func (l *fedLog) campAt(head bayou.CSN) *camp {
@@ -87,6 +88,10 @@ func (c *camp) fetch() bool {
 			l.t.Errorf("the commits after %d arrive wrong: %v", c.head, err)
 			return false
 		}
+		if b.First <= c.head && c.moved && c.waiting == 0 {
+			l.t.Errorf("a link that has brought commit %d goes back to %d", c.head, b.First)
+		}
+		c.moved = c.moved || b.Last() > c.head
 		_, shared := m.(wire.Shared)
 		if c.bytes += len(frame); b.Last() <= c.head {
 			c.wasted += len(frame)
@@ -241,8 +246,8 @@ func TestAPeerThatGetsCommitsElsewhereLeavesItsSpan(t *testing.T) {
 	a, b := l.campAt(0), l.campAt(0)
 	a.fetch()
 	a.head += 12_345
-	if l.catchUp(a, b); a.shared > 28_000 {
-		t.Errorf("it was sent %d commits", a.shared)
+	if l.catchUp(a, b); a.shared < 25_000 || a.shared > 28_000 {
+		t.Errorf("%d commits came in spans", a.shared)
 	}
 }
 

@@ -50,7 +50,7 @@ const glancedWritesMax = 2000
 
 // unaskedRate has the camps of half those runs take a few receipts for a flood. It is zero for the usual rate, which no run reaches.
 func (m *machine) unaskedRate() int {
-	if cost := m.stepCost(); cost == ms/2 || cost == 3*ms {
+	if cost := m.stepCost(); !m.world.noFloods && (cost == ms/2 || cost == 3*ms) {
 		return 8
 	}
 	return 0

@@ -48,6 +48,8 @@ type Options struct {
 	Rebuild bool
 	// Receipts keeps the camps' logs far behind their results, and makes their replays slow (ahead.go). That makes another run.
 	Receipts bool
+	// NoFloods has no camp defer receipts, so that every view must show all that have come. It needs Receipts.
+	NoFloods bool
 	// Mixed has the seed pick all of these flags. Receipts, Plans and Offices stay if they are set.
 	Mixed bool
 	// Plans makes some of all clients' writes plans (plans.go). That makes another run.
@@ -111,6 +113,7 @@ type world struct {
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
+	noFloods      bool
 	medianInDoubt bool              // a voter or a camp server has had a wrong clock
 	skewed        map[*machine]bool // all that have
 
@@ -122,10 +125,11 @@ type world struct {
 
 func newWorld(seed uint64, opts Options) *world {
 	w := &world{
-		chance: chance{rand.New(rand.NewPCG(seed, seed))},
-		tally:  Tally{},
-		papers: readPapers{},
-		cuts:   map[[2]*machine]time.Duration{},
+		chance:   chance{rand.New(rand.NewPCG(seed, seed))},
+		noFloods: opts.NoFloods,
+		tally:    Tally{},
+		papers:   readPapers{},
+		cuts:     map[[2]*machine]time.Duration{},
 	}
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)

@@ -231,11 +231,17 @@ func TestSeedsWithMovers(t *testing.T) {
 func TestSeedsWithReceiptsInSlices(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count, opts := share(1, 2*seedsWithSeasons), Options{Owners: true, Receipts: true}
-	s := Sweep(1, count, opts)
-	s.reach(t, opts, []string{"views with receipts on top", "views with receipts due", "views replayed behind the head", "changes ahead of their causes"})
-	for _, r := range s.Failures {
-		t.Errorf("%s\nfor a trace: emberlab sim --owners --receipts --from %d --seeds 1", r.Violation, r.Seed)
+	for _, floods := range []bool{false, true} { // a view that defers some receipts isn't held to the others
+		opts := Options{Owners: true, Receipts: true, NoFloods: !floods}
+		wanted := []string{"views with receipts on top", "views with receipts due", "views replayed behind the head", "changes ahead of their causes"}
+		if floods {
+			wanted = append(wanted, "views that defer receipts")
+		}
+		s := Sweep(1, share(1, 2*seedsWithSeasons), opts)
+		s.reach(t, opts, wanted)
+		for _, r := range s.Failures {
+			t.Errorf("%s\nfor a trace: emberlab sim --owners --receipts --no-floods=%t --from %d --seeds 1", r.Violation, !floods, r.Seed)
+		}
 	}
 }
 
