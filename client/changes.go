@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -155,7 +156,7 @@ func SeenWrites(changes []Change) (writes []Write) {
 			writes, room = append(writes, Write{Seen: new(Seen)}), seenBytesMax-len(change.Mark)
 		}
 		seen := writes[len(writes)-1].Seen
-		seen.Marks = append(seen.Marks, change.Mark)
+		seen.Marks = append(seen.Marks, strings.Split(change.Mark, ".")...) // release 0.3.1 takes those of a refilled change only one by one
 	}
 	return writes
 }

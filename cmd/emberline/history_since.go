@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -21,9 +22,12 @@ func (c *historyCmd) handOver(ctx context.Context, d *desk) error {
 		}
 	}
 	filter := client.HistoryFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Mine: c.Mine, Resource: c.Subject}
-	all, err := client.Collect(d.HistorySince(ctx, since, filter, client.PageSize(10_000)))
+	partial := false
+	all, err := client.Collect(d.HistorySince(ctx, since, filter, client.PageSize(10_000), client.OnForgotten(func(time.Time) { partial = true })))
 	if err != nil {
 		return err
+	} else if partial {
+		fmt.Fprintln(os.Stderr, "This list may have gaps, since this replica has forgotten what happened before the last archive. Ask a voter.")
 	}
 	const layout = "Mon 2006-01-02 15:04"
 	rows := [][]string{{"WHEN", "STATE", "BY", "WHAT", "NOW", "WAS", "OWNER", "CREW", "INCIDENT", "BOOKING", "WHY"}}

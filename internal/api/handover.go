@@ -21,7 +21,8 @@ var (
 	unitParam      = param{name: "resource", schema: text, doc: "give the id of a resource, or leave it out for all"}
 )
 
-// A sessionLog is a replica's log as one session may see it.
+// A sessionLog is a replica's log for a session that the view is known to honour. It reads commits in a session of its own, or it
+// would wait for the log to reach the results that have come ahead of it, as Waiting gives them.
 type sessionLog struct {
 	ctx     context.Context
 	node    *node.Node
@@ -34,7 +35,10 @@ func (l *sessionLog) Log(after bayou.CSN, limit int) ([]replica.Record, error) {
 	if after < l.floor {
 		return nil, nil
 	}
-	return l.node.Log(l.ctx, l.session, after, limit, false)
+	var own session.Session
+	records, err := l.node.Log(l.ctx, &own, after, limit, false)
+	l.session.Saw(own.Commit)
+	return records, err
 }
 
 func (l *sessionLog) Waiting() ([]replica.Record, bayou.CSN, error) {
@@ -49,7 +53,7 @@ const workPerHistory = 200
 
 func (l *sessionLog) Commits(bookings []string) (commits [][]uint64, err error) {
 	commits = make([][]uint64, len(bookings))
-	err = l.node.Read(l.ctx, l.session, replica.Committed, func(view state.Reader) {
+	err = l.node.Read(l.ctx, new(session.Session), replica.Committed, func(view state.Reader) {
 		for i, id := range bookings {
 			commits[i] = view.History(id)
 			view.Spend(workPerHistory)
@@ -83,11 +87,11 @@ func (rd *reader) listHappenings(c *call) (any, error) {
 		if after == 0 {
 			from, err = handover.LastBefore(source, q.Since, floor, head)
 		}
-		if floor != 0 && from == floor {
-			c.w.Header().Set(client.ForgottenHeader, closed.Time().Format(time.RFC3339))
-		}
 		if err == nil {
 			found, err = handover.Read(source, q, from, limit)
+		}
+		if floor != 0 && (from == floor || found.Unsure) {
+			c.w.Header().Set(client.ForgottenHeader, closed.Time().Format(time.RFC3339))
 		}
 		return err
 	})

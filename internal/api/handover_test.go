@@ -9,7 +9,11 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/handover"
 	"emberline/internal/node"
+	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 )
 
@@ -62,6 +66,32 @@ func TestAHandoverHasWhatBecameOfBookingsSinceATime(t *testing.T) {
 	same(t, len(s.happened(since.Add(time.Hour), client.HistoryFilter{})), 0)
 	s.raw("GET /v1/history", "").want(t, 400, "since")
 	s.raw("GET /v1/history?since=yesterday", "").want(t, 400, "since")
+}
+
+// A midReturn has no log yet, and some writes in its view.
+type midReturn struct {
+	*sessionLog
+	waiting []replica.Record
+}
+
+func (m midReturn) Log(bayou.CSN, int) ([]replica.Record, error)  { return nil, nil }
+func (m midReturn) Waiting() ([]replica.Record, bayou.CSN, error) { return m.waiting, 0, nil }
+
+func TestAHandoverListsOnceAResultThatCameAheadOfTheLog(t *testing.T) {
+	s := newVoter(t)
+	s.commit(book("a:1", "T-1", 1, 2), book("a:2", "T-2", 1, 2))
+	given := session.Session{Early: session.Early{Commit: 100, Writes: []bayou.Name{{Stream: 1, Seq: 1}}}}
+	log := &sessionLog{ctx: noWait, node: s.server.reads.node, session: &given}
+	records := must(log.Log(3, 2))
+	same(t, given.Commit, 5)
+
+	tentative := records[0]
+	tentative.Commit = 0
+	var listed []string
+	for _, item := range must(handover.Read(midReturn{log, []replica.Record{tentative, records[1], records[0]}}, handover.Query{}, 0, 10)).Items {
+		listed = append(listed, fmt.Sprint(item.ID, " at ", item.Commit))
+	}
+	same(t, listed, []string{"a:1 at 4", "a:2 at 5"})
 }
 
 func (s *site) told(f client.Filter, opts ...client.Option) (lines []string) {

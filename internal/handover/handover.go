@@ -19,7 +19,7 @@ import (
 type Source interface {
 	// Log returns up to limit commits after one.
 	Log(after bayou.CSN, limit int) ([]replica.Record, error)
-	// Waiting returns the writes that the tentative view has beyond a commit, and that commit.
+	// Waiting returns the writes that the tentative view has beyond a commit, and that commit. One whose final result has come ahead of the log may be there twice.
 	Waiting() ([]replica.Record, bayou.CSN, error)
 	// Commits returns, for each of some bookings, those that are about it, in order.
 	Commits(bookings []string) ([][]uint64, error)
@@ -77,6 +77,7 @@ type Page struct {
 	Items   []Item
 	Through bayou.CSN // the commit to go on from
 	More    bool      // if not, the page also has all the items that are beyond that commit, or tentative
+	Unsure  bool      // what some booking had before was not found, so an item may lack Was, or be missing from a filter by it
 }
 
 // Read returns a page of about limit items after a commit.
@@ -96,7 +97,7 @@ func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
 	}
 	if !page.More {
 		waiting, beyond, err := source.Waiting()
-		if err == nil && beyond > page.Through {
+		if waiting = eachOnce(waiting); err == nil && beyond > page.Through {
 			var meanwhile []replica.Record
 			meanwhile, err = source.Log(page.Through, int(beyond-page.Through))
 			waiting = append(meanwhile, waiting...)
@@ -110,11 +111,24 @@ func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
 	}
 	err := p.lookBack(source)
 	for _, c := range p.candidates {
-		if p.selects(c) {
+		if page.Unsure = page.Unsure || c.unsure; p.selects(c) {
 			page.Items = append(page.Items, c.Item)
 		}
 	}
 	return page, err
+}
+
+// eachOnce puts the last record of each write in the place of its first.
+func eachOnce(records []replica.Record) []replica.Record {
+	places, kept := make(map[string]int, len(records)), records[:0]
+	for _, r := range records {
+		if i, met := places[r.ID]; met {
+			kept[i] = r
+		} else {
+			places[r.ID], kept = len(kept), append(kept, r)
+		}
+	}
+	return kept
 }
 
 // A reading gathers one page.
@@ -131,6 +145,7 @@ type candidate struct {
 	Item
 	formerly state.Labels
 	earlier  []uint64 // the commits in which to look for that
+	unsure   bool     // that has not been found
 }
 
 func (p *reading) add(r *replica.Record) {
@@ -149,7 +164,7 @@ func (p *reading) add(r *replica.Record) {
 		if p.candidates = append(p.candidates, c); selected {
 			p.sure++
 		}
-		if !known {
+		if c.unsure = !known; c.unsure {
 			p.lacking = append(p.lacking, c)
 		}
 	}
@@ -184,7 +199,7 @@ func (p *reading) lookBack(source Source) error {
 			}
 			for _, item := range itemsOf(&records[0]) { // a commit may name a booking without changing it
 				if item.ID == c.ID && item.What != Refused {
-					c.Was, c.formerly, c.earlier = item.Slots, item.Labels, nil
+					c.Was, c.formerly, c.earlier, c.unsure = item.Slots, item.Labels, nil, false
 				}
 			}
 		}

@@ -262,7 +262,7 @@ func (v *view) spell(found finding) Change {
 	case kind == Pending:
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
-	if c.By = cmp.Or(c.By, v.blame(k, &c)); found.refill != nil {
+	if c.By = cmp.Or(c.By, v.blame(found, &c)); found.refill != nil {
 		v.spellRefill(&c, found.refill)
 	}
 	return c
@@ -270,7 +270,7 @@ func (v *view) spell(found finding) Change {
 
 // blame names whoever is now in the way of the slots that were shown. A result doesn't record that.
 // Only open time counts, since a replica with a base can't say who has the rest, and all must list the same.
-func (v *view) blame(k key, c *Change) string {
+func (v *view) blame(found finding, c *Change) string {
 	for _, s := range c.Was {
 		n, ok := v.fleet.numbers.find(s.Resource)
 		switch {
@@ -279,8 +279,8 @@ func (v *view) blame(k key, c *Change) string {
 			if s.Start = max(s.Start, v.Season().Before); s.Start >= s.End {
 				continue
 			}
-			for _, other := range v.rows.appendClaims(nil, n, s.Window, SlotsMax+1) {
-				if other.booking != k {
+			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*SlotsMax+1) {
+				if other.booking != found.key && (found.refill == nil || other.booking != found.refill.by) {
 					return v.names.owners.name(v.rows.record(other.booking).owner)
 				}
 			}

@@ -72,7 +72,7 @@ func (j *joiner) release(yield func(listed) bool) {
 		first.kind, first.refill = Refilled, &refill{by: filler}
 		first.span = first.span.Spanning(spanOf(v.slotsOf(filler, v.rows.record(filler))))
 		for _, other := range losses[1:] {
-			first.refill.joined = append(first.refill.joined, other.finding)
+			first.refill.joined, first.span = append(first.refill.joined, other.finding), first.span.Spanning(other.span)
 		}
 		if v.spend(workPerJoin); !yield(first) {
 			return

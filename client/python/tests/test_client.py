@@ -302,6 +302,11 @@ class ClientTest(unittest.TestCase):
         list(client.bookings(on_forgotten=told.append))
         self.assertEqual((told, seen[0].url.query), (["2027-01-01T00:00:00Z"], b""))
 
+    def test_the_marks_of_a_refilled_change_are_sent_one_by_one(self) -> None:
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"results": [{"outcome": "applied"}]}))
+        client.acknowledge(json.loads('[{"mark": "lost.gained"}]'))
+        self.assertEqual(json.loads(seen[0].content)["writes"][0]["seen"]["marks"], ["lost", "gained"])
+
     def test_a_client_returns_to_no_replica_that_lacks_its_latest_write(self) -> None:
         minutes = 0
 

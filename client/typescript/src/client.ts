@@ -111,7 +111,7 @@ export class Client {
         writes.push({ seen: { marks: [] } });
         room = SEEN_BYTES_MAX - mark.length;
       }
-      writes.at(-1)!.seen.marks.push(mark);
+      writes.at(-1)!.seen.marks.push(...mark.split(".")); // release 0.3.1 takes those of a refilled change only one by one
     }
     while (writes.length > 0) {
       for (const { outcome, reason } of await this.submitBatch(writes.splice(0, SEEN_BATCH_MAX), options)) {

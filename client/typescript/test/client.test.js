@@ -271,6 +271,12 @@ test("a list says that it lacks a closed season", async () => {
   assert.deepEqual([told, seen[0].url.search], [["2027-01-01T00:00:00Z"], ""]);
 });
 
+test("the marks of a refilled change are sent one by one", async () => {
+  const { client, seen } = scripted(() => Response.json({ results: [{ outcome: "applied" }] }));
+  await client.acknowledge([{ mark: "lost.gained" }]);
+  assert.deepEqual(seen[0].body.writes[0].seen.marks, ["lost", "gained"]);
+});
+
 test("a client returns to no replica that lacks its latest write", async (t) => {
   let [minutes, answerLook] = [0];
   t.mock.method(performance, "now", () => minutes * 60_000);

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
@@ -67,4 +68,31 @@ func TestThePageSaysWhatBecameOfWhatWasEntered(t *testing.T) {
 	crew.enter("#words [name=crew]", "Engine 9")
 	crew.page.MustReload()
 	crew.sees("#answers", "reloaded before you saved your change of T-")
+}
+
+func TestARefillThatLeavesAGapIsALoss(t *testing.T) {
+	r := newRig(t, oneOffice)
+	slot := func(from, to int) client.Slot { return client.Slot{Resource: "T-14", Start: hour(from), End: hour(to)} }
+	change := client.Change{
+		Booking: "a:1", Kind: client.ChangeRefilled, FilledBy: "a:2", Cause: "held", State: client.Committed, Owner: engine, Mark: "mark",
+		Was: []client.Slot{slot(0, 20)}, Now: []client.Slot{slot(0, 8), slot(12, 20)},
+	}
+	list := client.ChangesPage{Changes: []client.Change{change}, Tally: client.Tally{Counts: map[client.ChangeKind]int{change.Kind: 1}}}
+	f := r.newFront(engine, office)
+	f.meddle(meddling{"/v1/changes": answering(http.StatusOK, string(must(json.Marshal(list))))})
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#summary.alarm", "1 lost")
+	crew.sees("#change-list li", "You have nothing for .*08:00–12:00")
+}
+
+func TestAHandoverSaysThatItMayHaveGaps(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(dispatcher, office)
+	f.meddle(meddling{"/v1/history": func(w http.ResponseWriter, request *http.Request, replica http.Handler) {
+		w.Header().Set(client.ForgottenHeader, "2027-01-01T00:00:00Z")
+		answering(http.StatusOK, `{"happenings": [], "commit": 1}`)(w, request, replica)
+	}})
+	dispatch := openTab(t, r.browser, f.link)
+	dispatch.press("Handover")
+	dispatch.sees("#handover-list", "may have gaps")
 }

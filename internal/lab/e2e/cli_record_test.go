@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -126,4 +127,51 @@ func TestAHandoverIsReadAtTheOfficeAndInADarkCamp(t *testing.T) {
 	camp.expect("cancel hq:2 --reason wind", 0)
 	camp.expect("history --since 1h", 0, `cancelled +nothing +T-14 .*\n.* TENTATIVE +ridge +cancelled +nothing +T-22 .* hq:2 +wind\n$`)
 	camp.expect("history --since 1h --incident Oak", 0, "Nothing since")
+}
+
+func TestAHandoverSaysThatACampHasForgotten(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.user("voter-1"), l.user(campServer)
+	office.expect("book T-14"+thatDay+"--id hq:1 --wait", 0)
+	l.awaitForgotten(l.archive("voter-1", time.Date(2020, time.December, 1, 0, 0, 0, 0, time.UTC)), campServer)
+	camp.expect("history --since 1h", 0, "may have gaps")
+
+	// The cancel is not found under its unit, though the list begins after the archive.
+	office.expect("book T-22"+thatDay+"--wait", 0)
+	since := time.Now().Truncate(time.Second).Add(2 * time.Second)
+	time.Sleep(time.Until(since.Add(time.Second)))
+	office.expect("cancel hq:1 --wait", 0)
+	l.settle()
+	partial := false
+	_, err := client.Collect(l.at(campServer).HistorySince(t.Context(), since, client.HistoryFilter{Resource: "T-14"}, client.OnForgotten(func(time.Time) { partial = true })))
+	if l.must(err); !partial {
+		t.Error("the camp doesn't say that it can't tell which unit the cancelled booking had")
+	}
+	office.expect("history T-14 --since 1h", 0, `^WHEN`, `cancelled +nothing +T-14`)
+}
+
+func TestARefilledLossBlamesTheRivalAndLastsAsLongAsAnyOfItsLosses(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, crew := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
+	inTheDark := func(crews, offices string) {
+		l.settle()
+		l.must(l.Cut("camp-1"))
+		office.expect(offices+" --wait", 0)
+		crew.expect(crews, 0)
+		l.must(l.Heal("camp-1"))
+		l.settle()
+	}
+	hours := func(from, to time.Duration) string {
+		now := time.Now().Truncate(time.Hour)
+		return " " + now.Add(from*time.Hour).Format(time.RFC3339) + "/" + now.Add(to*time.Hour).Format(time.RFC3339) + " "
+	}
+	past, rival := hours(-6, -4), hours(50, 51)
+	inTheDark("book T-14"+past+"--request E-1", "book T-14"+past)
+	inTheDark("book T-14"+hours(10, 12)+"--request E-1", "book T-22"+past+"--request E-1 --for e41")
+	crew.expect("changes", 0, `refilled as .* T-22 .* T-14 .*, T-14 `)
+
+	inTheDark("book T-14"+hours(20, 120)+"--request E-2", "book T-14"+rival)
+	office.expect("fill E-2 --wait", 0)
+	l.settle()
+	crew.expect("changes", 0, `refilled as \S+ +T-14 .*, T-14 .* taken by hq `)
 }

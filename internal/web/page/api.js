@@ -118,13 +118,16 @@ const noteSlow = (change, request) => {
   dispatchEvent(new CustomEvent('slow', { detail: slow.size > 0 }));
 };
 
+// answerOf marks a list as `forgotten` if the replica may have left out what it has archived.
+const answerOf = async (response) => Object.assign(await jsonOf(response), response.headers.has('Emberline-Forgotten-Before') && { forgotten: true });
+
 async function request(path, params, options) {
   const timer = setTimeout(() => noteSlow('add', timer), SLOW_MS);
   try {
-    return await jsonOf(await send(path, params, options));
+    return await answerOf(await send(path, params, options));
   } catch (error) {
     if (error.field !== 'Emberline-Session') throw error;
-    return jsonOf(await send(path, params, options)); // the refusal kept what it could read of the session
+    return answerOf(await send(path, params, options)); // the refusal kept what it could read of the session
   } finally {
     clearTimeout(timer);
     if (slow.has(timer)) noteSlow('delete', timer);

@@ -19,7 +19,7 @@ let wanted = PAGE;
 
 /**
  * What is final stays as it is, so a refresh reads on from the last commit.
- * @type {{ key?: string, final: Happening[], after?: number }}
+ * @type {{ key?: string, final: Happening[], after?: number, partial?: boolean }}
  */
 let read = { final: [] };
 
@@ -27,19 +27,20 @@ async function load() {
   if (!fields.since.value) throw new Error('Say since when.');
   const params = { since: fromInput(fields.since.value), incident: fields.incident.value.trim(), resource: fields.unit.value.trim() && unitNamed(fields.unit.value).id };
   const key = JSON.stringify(params);
-  let { final, after } = read.key === key ? read : { final: [], after: undefined };
+  let { final, after, partial } = read.key === key ? read : { final: [], after: undefined, partial: false };
   /** @type {Happening[]} */
   let waiting = [];
   let more = true;
   while (more && final.length < wanted) {
-    /** @type {HappeningsPage} */
-    const { happenings, commit: through, next } = await get('/v1/history', { ...params, after, limit: PAGE });
+    /** @type {HappeningsPage & { forgotten?: boolean }} */
+    const { happenings, commit: through, next, forgotten } = await get('/v1/history', { ...params, after, limit: PAGE });
+    partial ||= forgotten;
     const isRead = (/** @type {Happening} */ { commit = Infinity }) => commit <= through;
     [final, waiting, after, more] = [[...final, ...happenings.filter(isRead)], happenings.filter((each) => !isRead(each)), through, Boolean(next)];
   }
-  read = { key, final, after };
+  read = { key, final, after, partial };
   const all = [...final, ...waiting];
-  return { happenings: all.slice(0, Math.max(wanted, final.length)), more: more || all.length > Math.max(wanted, final.length), since: params.since };
+  return { happenings: all.slice(0, Math.max(wanted, final.length)), more: more || all.length > Math.max(wanted, final.length), since: params.since, partial };
 }
 
 /** @param {Happening} happening */
@@ -59,9 +60,10 @@ const line = (happening) => h('tr', { class: 'card' },
   h('td', {}, historyButton(happening.booking)));
 
 /** @param {Awaited<ReturnType<typeof load>>} answer */
-function draw({ happenings, more, since }) {
+function draw({ happenings, more, since, partial }) {
   meet(happenings);
-  fill($('#handover-list'), JSON.stringify([happenings, more, since]),
+  fill($('#handover-list'), JSON.stringify([happenings, more, since, partial]),
+    partial && h('p', { class: 'problem' }, 'This list may have gaps, since this machine has forgotten what happened before the last archive. Ask the office.'),
     h('p', { class: 'story' }, happenings.length ? `${more ? 'The first ' : ''}${count(happenings.length, 'change')} since ${moment(since)}.` : `Nothing since ${moment(since)}, as far as this machine knows.`),
     happenings.length > 0 && table(['When, and by whom', 'For', 'What', 'In full'], happenings.map(line)),
     more && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));

@@ -1,7 +1,7 @@
 // Changes and answers, as sentences.
 import { status } from './banner.js';
 import { compared } from './capable.js';
-import { atOneTime, beyond, concerned, joined, lostTime, sameTime, toCome, without } from './difference.js';
+import { atOneTime, beyond, concerned, joined, lostTime, minus, sameTime, toCome, without } from './difference.js';
 import { radioWords } from './reach.js';
 import { user } from './user.js';
 import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
@@ -72,9 +72,12 @@ export const shiftsOf = (change) => new Set(concerned(change).map(span)).size;
 // The sorts of change, most pressing first. After the first three, a crew has nothing that it can use.
 export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'replaced', 'moved', 'gained', 'to check'];
 
+// gapsOf returns the time still to come for which a loss that was refilled has left a crew without any unit.
+const gapsOf = ({ was, now }) => toCome(was).flatMap((slot) => minus(slot, now));
+
 export function sortOf(change) {
   const { kind, now, was, out_of_service: broken } = change;
-  if (kind === 'refilled') return broken ? 'out of service' : 'replaced';
+  if (kind === 'refilled') return gapsOf(change).length ? 'lost' : broken ? 'out of service' : 'replaced';
   if (kind === 'cancelled') return 'cancelled';
   if (kind === 'pending' || (kind === 'archived' && !broken)) return 'in doubt';
   if (!now.length || hasEnded(kind) || lostTime(change).length) return 'lost';
@@ -136,9 +139,10 @@ export function storyOf(change) {
   if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
   const gone = without(was, now);
   if (kind === 'refilled') {
-    const lost = toCome(beyond(was, now));
+    const [lost, gaps] = [toCome(beyond(was, now)), gapsOf(change)];
     return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, (lost.length || change.cause === 'filled') && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : why(change)),
-      `In its place you have ${slotsWords(refillOf(change))}.`, change.out_of_service && `${unitsOf(broken)} is out of service.`);
+      `In its place you have ${slotsWords(refillOf(change))}.`, gaps.length && `You have nothing for ${list([...new Set(gaps.map(span))])}.`,
+      change.out_of_service && `${unitsOf(broken)} is out of service.`);
   }
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);

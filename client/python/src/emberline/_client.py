@@ -262,7 +262,7 @@ class Client:
             if len(mark) > room:
                 writes.append({"seen": {"marks": []}})
                 room = SEEN_BYTES_MAX
-            writes[-1]["seen"]["marks"].append(mark)
+            writes[-1]["seen"]["marks"] += mark.split(".")  # release 0.3.1 takes those of a refilled change only one by one
             room -= len(mark)
         for start in range(0, len(writes), SEEN_BATCH_MAX):
             for result in self.submit_batch(writes[start : start + SEEN_BATCH_MAX], **options):
