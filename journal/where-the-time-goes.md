@@ -1,6 +1,108 @@
 # Where the time goes when 58 camps return
 
+**Figure.** On the same 64 virtual machines, half of the camps settled in 35 s where df787f13 took 45, and nine in ten in 41 s where it took 61. **The last camp took 73 s, against 74, so the time to settle has not moved, and the target of 30 s is missed.**
+The links need about 23 s.
+
+**What stands in the way.** Up to the ninth tenth it is the primary, which commits 41,000 a second where the target takes 55,000. After that it is the slowest camp's two processors.
+
 ## The question for more machines
 
-One machine can't give 116 camp replicas a core each beside five voters of eight, and the only run that did so lost its offices' load at the failover.
+One machine can't give 116 camp replicas a core each beside five voters of eight. The only earlier run that did so took 48.8 s at 027dbb4e, but its harness waited for a dead voter, and the offices' load stopped with it.
 With that load going on, how long does the return take, which phase takes the time, and what are the machines doing meanwhile?
+
+## The method
+
+Each camp had a server and one laptop on a machine of 2 cores. Five voters of 8 cores stood in three offices, 30 ms apart and with no cap. Camps had `geo` links with 0.1% loss, shaped [as before](separate-machines.md#the-method). The load generator had 8 cores, off those links.
+
+```sh
+emberlab bench settle --cluster plan/lab.json --size full --history 200000 --once --quick --seed 9204 \
+  --returning 58 --backlog 200000,20000 --lose-office --kill-after 10s --profile DIR --no-model --ready-cmd …
+```
+
+The primary's office, with two voters, fell silent and was killed 10 s into the return. Each commit then needs all three survivors. The phases are the report's `phases`. Each machine also read its processor, disk and link counters once a second.
+
+**The machines were shared with strangers, and differed up to threefold in speed.** Hosts withheld up to half of a voter's or a camp's time, and not always from the same ones. So each column is one run, and only large differences mean anything.
+Nine replicas were profiled. Both runs passed every check of the log, the answers, the digests and the calendars' overlaps, but [the model judged neither](#the-model-was-too-slow).
+
+## The table
+
+Seconds until half of the camps, nine in ten, and the last had finished each phase:
+
+| | df787f13 | fae6cd83 | the limit |
+|-|-|-|-|
+| Linked, with the first commit | 2.0, 2.2, 2.5 | 2.1, 2.2, 2.5 | 1.2 |
+| Has the million missed commits | 20, 45, 47 | 15, 21, 31 | 10 |
+| Its backlog has committed | 40, 43, 44 | 24, 35, 35 | 2.5 for 20,000 writes, and 10 for 200,000 |
+| Its crews have their last result | 41, 44, 48 | 25, 36, 40 | 0.3 more |
+| **Settled** | **45, 61, 74** | **35, 41, 73** | **23** |
+| The long tail | 14 | 32 | |
+
+**The limit** is the downlink's. A camp took 26 MB, which is 21 s at 10 Mbit/s, after 1.2 s for two round trips. Some 0.5 s more are lost with an office. Uplinks need 0.8 s for 20,000 writes and 8.5 s for 200,000, beside that.
+Processors are no lower a limit than the links here: at 30 s for 2.6 million commits, a camp's two cores have 23 µs for each, and the median camp took 17 to 18.
+
+Single requests meanwhile, typical and at p99:
+
+| | df787f13 | fae6cd83 | target |
+|-|-|-|-|
+| A final result at an office | 26 s, 35 s | 3.3 s, 13.5 s | 0.5 s |
+| An acknowledgement in a returning camp | 17 ms, 297 ms | 19 ms, 601 ms | 50 ms |
+| A read there | 19 ms, 314 ms | 16 ms, 616 ms | 50 ms |
+| The slowest urgent booking that went ahead; that was queued | 26 s; 38 s | 15 s; 31 s | 3 s |
+| Urgent bookings queued; declined | 32; 7 | 8; 1 | |
+| The first result | 2.8 s | 3.2 s | 3 s |
+| The longest gap between commits | 3.8 s | 0.8 s | |
+
+The generator fell behind by 27 s and 5.5 s at p99, since it keeps at most 6,000 requests under way. The offices' figures include that.
+
+What the machines did until nine in ten camps had settled, which is 60 s and 40 s:
+
+| | df787f13 | fae6cd83 |
+|-|-|-|
+| The surviving voters: cores computing, of 8 | 3.8, 2.3, 3.2 | 3.9, 4.1, 4.4 |
+| Cores that their hosts withheld | 0.5, 0.1, 3.1 | 0.2, 0.9, 0.3 |
+| Their disks were busy | 41, 22, 64% | 39, 59, 41% |
+| Cores that waited for the disk | 0.2 to 0.3 | 0.3 to 0.5 |
+| They sent, in Mbit/s | 129, 55, 61 | 86, 130, 122 |
+| Commits a second, until the backlogs were in | 33,000 | 41,000 |
+| The second primary's µs a commit: all; under its lock; the draft's goroutine | 93; 18; 13 | 124; 24; 15 |
+| The median camp: cores computing, of 2 | 1.0 | 1.2 |
+| Its disk; its downlink; its uplink were busy | 8; 39; 9% | 13; 52; 10% |
+| An ordinary camp's µs a commit: server; laptop | 11.7; 7.8 | 10.7; 6.5 |
+
+The µs are over all profiled seconds, the idle end included, and of different machines in the two runs. [The quiet figures](the-stand-in-rig.md) compare better.
+
+- **For the first 10 s the camps were sending and computing.** Their downlinks were full with the missed commits, and 1.75 of their 2 cores were busy.
+- **From 26 s on they waited for the primary.** The downlink fell to a third.
+- **The voters had half of their cores idle, and waited for two serial stages:** the draft and the lock. In the run of dc748572 those were 78% and 71% busy after the loss, and half of the lock's time went to the offices' own clients.
+
+## Why the last ones were last
+
+| camp at fae6cd83 | settled | |
+|-|-|-|
+| 13 | 73 s | **A slower machine.** Its two cores were full throughout, and the same work took it about 2.3 times the median's processor time. It was third from last at df787f13 too, with 72 s. |
+| 41, 40, 34 | 56, 49, 49 s | **Their hosts withheld** 34 to 45% of their time. |
+| 1 | 46 s | **More work, and a fault.** It has 200,000 writes and the urgent bookings. It lost its voter, sent 4.1 MB for a backlog of 2.1, and its cores were full from 22 s on. |
+
+So the tail is camps whose processors can't follow the log. Nothing can be moved off a camp, since each replica holds everything. **Only a cheaper commit at a server and a laptop shortens it,** and that has gained a sixth at most.
+A laptop that [copied sealed rows](copying-sealed-rows.md) would take a third off such a machine. In the field a laptop has its own processor, and the server's 11 µs decide.
+
+## Every run
+
+| | commit | machines | the return | |
+|-|-|-|-|-|
+| 1 | df787f13 | first | over 50 s | Stopped in the model's check, so it has no report. One survivor lost half of its time to its host. |
+| 2 | 106c1b94 | second | about 110 s | The same. After the loss only 12,000 to 15,000 committed a second. |
+| 3 | dc748572 | third | about 41 s by the links' counters | The same. The model had found 1.6 million commits right. |
+| 4 | df787f13 | third | 74.3 s | Above. |
+| 5 | fae6cd83 | third | 73.1 s | Above. |
+
+Another start failed because the machines still had the plan of the run before, whose identities remember how far their folders had come.
+
+**Run 2 showed a loop that no quiet rig had.** With one slow survivor, commits took longer, so each voter's own tail grew. Every block made its clients replay that under the lock, which slowed commits further. Clients had 19 of the lock's 30 s, and the draft was half idle. [A voter's replay is now bounded](one-scheduler.md).
+It also showed each voter spending a core on coding the missed commits, and a slow one starving its camps. So voters now code the log ahead.
+
+## The model was too slow
+
+Voters keep only the last 200,000 requests, so the model doesn't know from where most searches measured, and tried every place to which a unit had been sent. A busy unit has thousands, and a write with three needs multiplied their results: one took 7 s and had 141,000 ways.
+We lost three reports and half an hour of 164 cores to that, because we had tried the check only on a fifth of the size. The model now widens its doubt in four steps, and stops at the first that explains the result.
+Two earlier mends did too little: stopping at the first place that explains a search, and trying the likely places first.
