@@ -22,4 +22,12 @@ These are runs in turns on a quiet machine, with three voters of 8 cores each, a
 | df787f13 | 50,900, 50,200, 33,200 | 2.6, 2.7, 9.5 | 102 to 145; 18 to 22 | 72 to 104 |
 | 2cdd7f97 | 80,700, 80,200, 80,000 | 0.44, 0.48, 0.47 | 73 to 75; 9.1 to 9.5 | 35 to 36 |
 
-The host withheld much of the machine's time in df787f13's worst run.
+The host withheld much of the machine's time in df787f13's worst run. These pairs were made later, on another machine, each with a new seed:
+
+| 027dbb4e, and e1034b86 | commits a second | offices' p99, s | primary's µs | follower's µs |
+|-|-|-|-|-|
+| Usual mix, with a noisy host for the old code | 48,900, and 80,700 | 3.6, and 0.47 | 106, and 67 | 79, and 36 |
+| Usual mix | 62,000, and 95,800 | 1.1, and 0.42 | 86, and 54 | 60, and 28 |
+| `--mix bad-day` | 54,700, and 68,800 | 2.0, and 0.63 | 116, and 89 | 81, and 50 |
+
+**That is 1.55 to 1.65 times on the usual mix, and 1.26 on a bad day, where the aim is 2.** [The draft](deciding-on-several-cores.md) is the limit.

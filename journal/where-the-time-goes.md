@@ -86,6 +86,20 @@ The µs are over all profiled seconds, the idle end included, and of different m
 So the tail is camps whose processors can't follow the log. Nothing can be moved off a camp, since each replica holds everything. **Only a cheaper commit at a server and a laptop shortens it,** and that has gained a sixth at most.
 A laptop that [copied sealed rows](copying-sealed-rows.md) would take a third off such a machine. In the field a laptop has its own processor, and the server's 11 µs decide.
 
+## One camp
+
+`settle --size small --history 200000` ran in turns on a quiet machine, with seeds 300 to 302. The model found every answer right.
+
+| | 027dbb4e | e1034b86 | target |
+|-|-|-|-|
+| Time to settle, s | 11.5, 11.1, 11.0 | 10.8, 10.6, 10.6 | 9.3 |
+| The uplink's floor, s | 8.3, 8.4, 8.4 | 8.6, 8.6, 8.5 | |
+| The slowest urgent booking, s | 11.6, 11.0, 9.0 | 2.2, 2.2, 2.2 | 3 |
+| p99 of reads; of acknowledgements, ms | 174, 147, 92; 56, 64, 33 | 61, 28, 33; 62, 32, 22 | 50; 50 |
+| A returning laptop's processor seconds; its server's | 10.7, 9.0, 9.2; 18.0, 15.5, 15.8 | 8.1, 7.8, 7.7; 15.1, 14.7, 14.2 | 4.5 for the laptop |
+
+The 2.1 s above the floor are mostly the round trips of opening the link and of the last result. So 9.3 s needs a seventh fewer bytes up, or fewer round trips.
+
 ## Every run
 
 | | commit | machines | the return | |
