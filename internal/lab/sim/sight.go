@@ -33,6 +33,17 @@ func (s sight) has(w *bayou.Write) bool {
 	return w.Seq <= s.tips[w.Stream] && (!stolen || twin == submissionOf(w))
 }
 
+// shows reports whether the view also had the write's answer. A waiting express copy has no effect without its ordinary copy.
+func (s sight) shows(l *ledger, w *accepted) bool {
+	if !s.has(w.Write) {
+		return false
+	} else if !booking.IsUrgent(w.Write) || w.commit != 0 && w.commit <= max(s.commit, s.early) {
+		return true
+	}
+	ordinary := l.answererOf(w.Write)
+	return ordinary == nil || ordinary.Seq <= s.tips[ordinary.Stream] || ordinary.commit != 0 && ordinary.commit <= s.commit
+}
+
 func (p *process) sightIn(which replica.View) sight {
 	view := p.log().View()
 	s := sight{stream: p.log().Own().Stream, floor: p.floor(), commit: view.Point().Commit, tips: bayou.Vector{}, twins: map[bayou.Name]sent{}}
@@ -101,7 +112,7 @@ func (s sight) forModel(l *ledger) model.Sight {
 			return false
 		}
 		// A waiting copy that shares another's answer shows that.
-		return s.has(w.Write) || slices.ContainsFunc(w.sharers, func(o *accepted) bool { return (o.commit == 0 || o.commit > s.commit) && s.has(o.Write) })
+		return s.shows(l, w) || slices.ContainsFunc(w.sharers, func(o *accepted) bool { return (o.commit == 0 || o.commit > s.commit) && s.shows(l, o) })
 	}}
 }
 
