@@ -166,7 +166,7 @@ func (l *Log) accept(last *Name, id, body string, stamp Stamp) *Write {
 	w := &Write{Name: *last, Stamp: stamp, ID: id, Body: body}
 	h := l.tail.hold(w)
 	if l.tail.add(h); !h.express {
-		l.tail.byID[h.idSum] = h
+		l.tail.prefer(h)
 	}
 	return w
 }

@@ -17,11 +17,15 @@ type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[uint64]*held   // by idSum, the copy of each request that was accepted here, or else came first
 	byStep  map[string]*held   // the first to come that has a step with each id
-	rules   Rules
-	widest  int // the most streams that the map has had
-	len     int
-	weight  int    // of all its writes
-	added   uint64 // writes ever added, which tells a view whether it has seen them all
+	// others are the ordinary writes that byID has passed over, by idSum. A write can leave without taking its ID:
+	// its CLIENT is another name's, or a thief has had a different one committed in its place. The next then stands for the ID.
+	others map[uint64][]*held
+
+	rules  Rules
+	widest int // the most streams that the map has had
+	len    int
+	weight int    // of all its writes
+	added  uint64 // writes ever added, which tells a view whether it has seen them all
 
 	holding int // len, and the writes that have been parked since any were last dropped
 	slab    []held
@@ -31,7 +35,7 @@ type tail struct {
 }
 
 func newTail(rules Rules) tail {
-	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}, byStep: map[string]*held{}}
+	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}, byStep: map[string]*held{}, others: map[uint64][]*held{}}
 }
 
 func (t *tail) add(h *held) {
@@ -63,7 +67,17 @@ func (t *tail) index(h *held) {
 		h.express, first.sentAhead = true, first.sentAhead || t.askTheSame(h, first)
 	case t.rules.IsUrgent(first.write()):
 		first.express, h.sentAhead, t.byID[h.idSum] = true, t.askTheSame(h, first), h
+	default:
+		t.others[h.idSum] = append(t.others[h.idSum], h)
 	}
+}
+
+// prefer has a write stand for its ID, though another may have come first.
+func (t *tail) prefer(h *held) {
+	if first := t.byID[h.idSum]; first != nil && first != h {
+		t.others[h.idSum] = append(t.others[h.idSum], first)
+	}
+	t.byID[h.idSum] = h
 }
 
 // askTheSame tells two copies of a request from two writes that only share an ID.
@@ -121,13 +135,14 @@ func (t *tail) drop(committed Vector) {
 		// Every step walks this map, at a cost that follows its largest size.
 		t.streams, t.widest = maps.Collect(maps.All(t.streams)), 0
 	}
-	if t.forget(gone); len(gone) > 0 {
+	if len(gone) > 0 {
 		t.forgetSteps(committed)
+		t.forget(gone, committed)
 	}
 }
 
 // forget takes dropped writes out of the count and out of byID.
-func (t *tail) forget(gone runs) {
+func (t *tail) forget(gone runs, committed Vector) {
 	n := gone.writes()
 	if t.len -= n; n > t.len {
 		// A backlog has committed. Deleting each ID would take long, and maps don't shrink.
@@ -135,22 +150,40 @@ func (t *tail) forget(gone runs) {
 	} else {
 		for _, run := range gone {
 			for _, h := range run {
-				if !h.squats && !h.express {
+				if t.byID[h.idSum] == h {
 					delete(t.byID, h.idSum)
 				}
 			}
 		}
 	}
+	slices.SortFunc(gone, func(a, b []*held) int { return cmp.Compare(a[0].Stream, b[0].Stream) }) // the order decides which plan a step finds
 	for _, run := range gone {
 		for _, h := range run {
 			t.weight -= int(h.weight)
+			if others := t.others[h.idSum]; others != nil {
+				t.succeed(h.idSum, others, committed)
+			}
 		}
 		clear(run)
 	}
-	if n > 0 {
-		if t.holding = t.len; t.pageLen() == 0 {
-			t.scratch, t.slab = nil, nil
-		}
+	if t.holding = t.len; t.pageLen() == 0 {
+		t.scratch, t.slab = nil, nil
+	}
+}
+
+// succeed runs when one of several writes with an ID has been dropped, and sees to it that one of the rest is found.
+func (t *tail) succeed(idSum uint64, others []*held, committed Vector) {
+	for len(others) > 0 && others[0].Seq <= committed[others[0].Stream] {
+		others = others[1:]
+	}
+	if len(others) > 0 && t.byID[idSum] == nil {
+		t.byID[idSum], others = others[0], others[1:]
+	}
+	if t.others[idSum] = others; len(others) == 0 {
+		delete(t.others, idSum)
+	}
+	if h := t.byID[idSum]; h != nil && h.hasSteps {
+		t.indexSteps(h)
 	}
 }
 
