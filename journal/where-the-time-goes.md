@@ -1,9 +1,13 @@
 # Where the time goes when 58 camps return
 
 **Figure.** On the same 64 virtual machines, half of the camps settled in 35 s where df787f13 took 45, and nine in ten in 41 s where it took 61. **The last camp took 73 s, against 74, so the time to settle has not moved, and the target of 30 s is missed.**
-The links need about 23 s.
+On other machines, with one slow voter, d416892f took 71 s. The links need about 23 s.
 
-**What stands in the way.** Up to the ninth tenth it is the primary, which commits 41,000 a second where the target takes 55,000. After that it is the slowest camp's two processors.
+**What stands in the way** is three things, each of which has decided a run:
+
+1. The primary commits 41,000 a second on these cores, where the target takes 55,000.
+2. Once an office is lost, every commit waits for [the slowest surviving voter](#a-slow-survivor), and that can halve the rate.
+3. The last camp is the one with the slowest two processors.
 
 ## The question for more machines
 
@@ -86,6 +90,24 @@ The µs are over all profiled seconds, the idle end included, and of different m
 So the tail is camps whose processors can't follow the log. Nothing can be moved off a camp, since each replica holds everything. **Only a cheaper commit at a server and a laptop shortens it,** and that has gained a sixth at most.
 A laptop that [copied sealed rows](copying-sealed-rows.md) would take a third off such a machine. In the field a laptop has its own processor, and the server's 11 µs decide.
 
+## A slow survivor
+
+The last run had new machines, seed 9205 and no profiles. **The model found all 2.8 million commits right.**
+
+| d416892f | half, nine in ten, the last |
+|-|-|
+| Linked | 2.0, 2.2, 2.4 s |
+| Has the missed commits | 16, 24, 29 |
+| Its backlog has committed | 56, 69, 69 |
+| Its crews have their last result | 56, 69, 70 |
+| **Settled** | **69, 69, 70**; the last voter at **70.8** |
+
+There was no long tail: **everybody waited for one voter.** Its host withheld 4.3 of its 8 cores, and its disk was 78% busy. The other two computed with 2.7 cores each, and the median camp with 0.8 of 2 and 31% of its downlink.
+The voters committed 23,000 a second, and the failover took 3.6 s. A final result at an office took 16 s typically and 28 s at p99, and the slowest urgent booking 43 s.
+
+Each of our four sets of machines had a voter like that in some run, so it is a case to design for. A follower needs only to store a proposal before it acknowledges it, which is about a tenth of its work. But its acknowledgements wait behind its applying, its clients and its coding for camps.
+**We would try next** to store and acknowledge proposals on a path of their own, and to move camps and clients off a voter that lags. Bounding its replay and widening the window, which this run had, were not enough.
+
 ## One camp
 
 `settle --size small --history 200000` ran in turns on a quiet machine, with seeds 300 to 302. The model found every answer right.
@@ -109,6 +131,7 @@ The 2.1 s above the floor are mostly the round trips of opening the link and of 
 | 3 | dc748572 | third | about 41 s by the links' counters | The same. The model had found 1.6 million commits right. |
 | 4 | df787f13 | third | 74.3 s | Above. |
 | 5 | fae6cd83 | third | 73.1 s | Above. |
+| 6 | d416892f | fourth | 70.8 s | With a slow survivor. |
 
 Another start failed because the machines still had the plan of the run before, whose identities remember how far their folders had come.
 
@@ -118,5 +141,5 @@ It also showed each voter spending a core on coding the missed commits, and a sl
 ## The model was too slow
 
 Voters keep only the last 200,000 requests, so the model doesn't know from where most searches measured, and tried every place to which a unit had been sent. A busy unit has thousands, and a write with three needs multiplied their results: one took 7 s and had 141,000 ways.
-We lost three reports and half an hour of 164 cores to that, because we had tried the check only on a fifth of the size. The model now widens its doubt in four steps, and stops at the first that explains the result.
+We lost three reports and half an hour of 164 cores to that, because we had tried the check only on a fifth of the size. The model now widens its doubt in four steps, and stops at the first that explains the result. It then takes under four minutes.
 Two earlier mends did too little: stopping at the first place that explains a search, and trying the likely places first.
