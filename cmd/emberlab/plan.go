@@ -11,16 +11,21 @@ import (
 )
 
 type planCmd struct {
-	Dir     string   `required:"" placeholder:"DIR" help:"A new folder for the plan. Copy it to every host."`
-	Office  []string `required:"" sep:"none" placeholder:"HOST,..." help:"An office, with a voter for each host listed. Repeat it for more offices."`
-	Camp    []string `sep:"none" placeholder:"HOST,..." help:"A camp, whose server and laptops go round these hosts. Repeat it for more camps."`
-	Laptops int      `default:"2" help:"Laptops per camp."`
-	KeepLog int      `placeholder:"N" help:"Make every replica keep only about the last N committed writes."`
-	Port    int      `default:"7400" help:"The first port. Each replica takes two: for clients, and for peers."`
+	Dir        string   `required:"" placeholder:"DIR" help:"A new folder for the plan. Copy it to every host."`
+	Office     []string `required:"" sep:"none" placeholder:"HOST,..." help:"An office, with a voter for each host listed. Repeat it for more offices."`
+	Camp       []string `sep:"none" placeholder:"HOST,..." help:"A camp, whose server and laptops go round these hosts. Repeat it for more camps."`
+	Laptops    int      `default:"2" help:"Laptops per camp."`
+	Trucks     int      `and:"trucks" placeholder:"N" help:"Lone replicas, each a site by itself."`
+	TruckHosts []string `and:"trucks" placeholder:"HOST" help:"The hosts that the trucks go round."`
+	KeepLog    int      `placeholder:"N" help:"Make every replica keep only about the last N committed writes."`
+	Port       int      `default:"7400" help:"The first port. Each replica takes two: for clients, and for peers."`
 }
 
 func (p *planCmd) Run() error {
 	plan := cluster.Plan{Offices: hostsOf(p.Office), Camps: hostsOf(p.Camp), Laptops: p.Laptops, KeepLog: p.KeepLog, FirstPort: p.Port}
+	for i := 0; i < p.Trucks && len(p.TruckHosts) > 0; i++ {
+		plan.Trucks = append(plan.Trucks, p.TruckHosts[i%len(p.TruckHosts)])
+	}
 	replicas, err := plan.Write(p.Dir)
 	if err != nil {
 		return err

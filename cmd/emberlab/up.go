@@ -29,11 +29,12 @@ type shapeFlags struct {
 	Offices int    `placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 	Camps   int    `default:"2" help:"Camps, each with one server."`
 	Laptops int    `default:"2" help:"Laptops per camp."`
+	Trucks  int    `placeholder:"N" help:"Lone replicas, each a site by itself with a link like a camp's."`
 	Link    string `default:"geo" enum:"lan,wan,leo,geo,thin" help:"The camps' link: ${enum}."`
 }
 
 func (f shapeFlags) spec(dir string, keepLog int) cluster.Spec {
-	return cluster.Spec{Dir: dir, Voters: f.Voters, Offices: f.Offices, Camps: f.Camps, Laptops: f.Laptops, Link: f.Link, KeepLog: keepLog}
+	return cluster.Spec{Dir: dir, Voters: f.Voters, Offices: f.Offices, Camps: f.Camps, Laptops: f.Laptops, Trucks: f.Trucks, Link: f.Link, KeepLog: keepLog}
 }
 
 type upCmd struct {

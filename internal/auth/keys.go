@@ -19,7 +19,7 @@ type Key struct {
 // word is taken for one, or a thief could have another's key revoked in place of his own.
 type Keys []Key
 
-const keysMax = 4096 // beyond that, the first to be met are forgotten
+const keysMax = wire.MembersMax // beyond that, the first to be met are forgotten
 
 // Meet remembers a key, and reports whether it was new.
 func (ks *Keys) Meet(k Key) bool {

@@ -22,7 +22,7 @@ import (
 // on no earlier file, only on the commits before its first.
 type Courier struct{ *Replica }
 
-const carriedSitesMax = 1024 // whose positions are noted
+const carriedSitesMax = wire.MembersMax // whose positions are noted
 
 // ErrCarry marks a sound file that this replica can't take, or can't write, as it stands.
 var ErrCarry = errors.New("not carried")

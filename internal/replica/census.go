@@ -61,7 +61,7 @@ const (
 
 	// At censusMax the longest silent gives way. A thief can invent names, so any replica but a
 	// voter adds at most censusShareMax.
-	censusMax      = 4096
+	censusMax      = wire.MembersMax + censusShareMax
 	censusShareMax = 256
 	censusTextMax  = 256 // bytes in one report, so that a full list fits into a message
 )

@@ -39,7 +39,7 @@ type savedContact struct {
 
 const (
 	reportEvery = 2 * time.Second
-	sitesMax    = 1024 // further ones are shown as never heard from
+	sitesMax    = wire.MembersMax // further ones are shown as never heard from
 	// The contacts are saved when a site has been silent for darkAfter, and otherwise every contactsSavedEvery.
 	darkAfter          = 10 * time.Second
 	contactsSavedEvery = time.Minute

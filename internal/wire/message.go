@@ -60,6 +60,19 @@ type Member struct {
 	Since int64  `cbor:"5,keyasint,omitempty"` // of two records of one name, the higher wins
 }
 
+// MembersMax is the most replicas, and so the most sites, that a cluster keeps track of.
+const MembersMax = 16384
+
+// IsLone reports whether a replica is a site by itself, as on a truck with its own dish. That is a laptop whose site has
+// its name. Only the cluster's authority can give such a name, since a deputy's all end in the deputy's site.
+func IsLone(role Role, name, site string) bool { return role == Laptop && name == site }
+
+// Lone is IsLone for a member.
+func (m Member) Lone() bool { return IsLone(m.Role, m.Name, m.Site) }
+
+// Lone is IsLone for the subject of a report.
+func (r Report) Lone() bool { return IsLone(r.Role, r.Name, r.Site) }
+
 // Hello opens each direction of a connection.
 type Hello struct {
 	Self   Member       `cbor:"1,keyasint"`

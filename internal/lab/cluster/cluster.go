@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"emberline/internal/lab/link"
+	"emberline/internal/trust"
 )
 
 // A Replica is one `emberline serve` process, as listed in lab.json.
@@ -29,6 +30,9 @@ type Replica struct {
 	PID     int    `json:"pid"`     // of its latest process
 	Running bool   `json:"running"` // whether that process exists, paused or not
 }
+
+// Lone reports whether the replica is a truck's, which is a site by itself.
+func (r Replica) Lone() bool { return r.Role == trust.Laptop && r.Name == r.Site }
 
 // A Cluster controls a lab. It is safe for concurrent use, and repeating a fault is harmless.
 type Cluster struct {
@@ -61,7 +65,7 @@ func Open(dir string) (*Cluster, error) {
 	return &Cluster{Token: m.Token, found: m}, nil
 }
 
-// Replicas lists the voters, then each camp's server and laptops, then any added later.
+// Replicas lists the voters, then each camp's server and laptops, then the trucks, then any added later.
 func (c *Cluster) Replicas() []Replica {
 	if c.lab != nil {
 		return c.lab.replicas()

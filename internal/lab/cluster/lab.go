@@ -150,6 +150,14 @@ func (l *lab) layOut() ([]*member, error) {
 			}
 		}
 	}
+	for i := range l.spec.Trucks {
+		if err := l.ensureSite(truckName(i), link.Camp); err != nil {
+			return nil, err
+		}
+		if _, err := l.addMember(truckName(i), trust.Laptop, truckName(i)); err != nil {
+			return nil, err
+		}
+	}
 	return l.members, l.publish()
 }
 

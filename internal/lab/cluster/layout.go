@@ -13,6 +13,7 @@ import (
 func voterName(i int) string  { return fmt.Sprintf("voter-%d", i+1) }
 func officeName(i int) string { return fmt.Sprintf("office-%d", i+1) }
 func campName(i int) string   { return fmt.Sprintf("camp-%d", i+1) }
+func truckName(i int) string  { return fmt.Sprintf("truck-%d", i+1) }
 
 func serverName(camp string) string { return camp + "-server" }
 
@@ -59,10 +60,10 @@ func (l *layout) joinAddrs(m *member) []string {
 	voters := l.members[:len(l.voters)]
 	turn := slices.Index(l.members, m) // spreads the others over the voters
 	contacts := voters
-	switch m.Role {
-	case trust.Camp:
+	switch {
+	case m.Role == trust.Camp, m.Lone():
 		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
-	case trust.Laptop:
+	case m.Role == trust.Laptop:
 		contacts = []*member{l.find(serverName(m.Site)), voters[turn%len(voters)]}
 	}
 	var addrs []string

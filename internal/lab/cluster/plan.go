@@ -20,6 +20,7 @@ type Plan struct {
 	Offices   [][]string // by office: the host of each of its voters
 	Camps     [][]string // by camp: its hosts. The server gets the first, and the laptops go round from the second
 	Laptops   int        // per camp
+	Trucks    []string   // the host of each
 	KeepLog   int        // 0: the replicas' default
 	FirstPort int        // each replica takes the next two, so that any of them can share a machine
 }
@@ -74,11 +75,11 @@ func (p Plan) Write(dir string) ([]Placement, error) {
 
 func (p Plan) check() error {
 	lacksHost := func(hosts []string) bool { return len(hosts) == 0 || slices.Contains(hosts, "") }
-	replicas := len(slices.Concat(p.Offices...)) + len(p.Camps)*(1+p.Laptops)
+	replicas := len(slices.Concat(p.Offices...)) + len(p.Camps)*(1+p.Laptops) + len(p.Trucks)
 	switch {
 	case len(p.Offices) == 0:
 		return errors.New("a plan needs at least one office")
-	case slices.ContainsFunc(slices.Concat(p.Offices, p.Camps), lacksHost):
+	case slices.ContainsFunc(slices.Concat(p.Offices, p.Camps), lacksHost), slices.Contains(p.Trucks, ""):
 		return errors.New("every site needs a host, and every host a name")
 	case min(p.Laptops, p.KeepLog) < 0:
 		return errors.New("the numbers of laptops and kept writes can't be negative")
@@ -118,6 +119,9 @@ func (p Plan) layOut() planManifest {
 		for laptop := range p.Laptops {
 			add(all.nextLaptopName(site), trust.Laptop, site, hosts[(1+laptop)%len(hosts)])
 		}
+	}
+	for i, host := range p.Trucks {
+		add(truckName(i), trust.Laptop, truckName(i), host)
 	}
 	for i, m := range all.members {
 		placed[i].Flags = append(placed[i].Flags, all.flags(m, p.KeepLog)...)

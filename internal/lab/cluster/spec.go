@@ -25,6 +25,7 @@ type Spec struct {
 	Offices int // that the voters are spread over; 0: three, or one for each if they are fewer
 	Camps   int
 	Laptops int           // per camp
+	Trucks  int           // lone replicas, each with a link like a camp's
 	Link    string        // the camps' profile; empty: geo
 	KeepLog int           // 0: the replicas' default
 	Flags   []string      // added to every replica's serve command
@@ -48,9 +49,9 @@ func (s Spec) resolve() (Spec, error) {
 		return s, errors.New("a lab needs at least one voter")
 	case s.Offices < 0 || s.Offices > s.Voters:
 		return s, fmt.Errorf("%d voters can't be spread over %d offices", s.Voters, s.Offices)
-	case min(s.Camps, s.Laptops, s.KeepLog) < 0:
-		return s, errors.New("the numbers of camps, laptops and kept writes can't be negative")
-	case max(s.Voters, s.Camps, s.Laptops, s.Voters+s.Camps*(1+s.Laptops)) > replicasMax:
+	case min(s.Camps, s.Laptops, s.Trucks, s.KeepLog) < 0:
+		return s, errors.New("the numbers of camps, laptops, trucks and kept writes can't be negative")
+	case max(s.Voters, s.Camps, s.Laptops, s.Trucks, s.Voters+s.Camps*(1+s.Laptops)+s.Trucks) > replicasMax:
 		return s, fmt.Errorf("a lab holds at most %d replicas", replicasMax)
 	}
 	s.Link = cmp.Or(s.Link, "geo")
