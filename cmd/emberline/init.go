@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"emberline/internal/commit/quorum"
@@ -26,7 +27,7 @@ func (c *initCmd) Run(h home) error {
 	if err != nil {
 		return err
 	}
-	if err := authority.Save(c.Identity); err != nil {
+	if err := errors.Join(authority.Save(c.Identity), trust.NoteIssued(c.Identity, token)); err != nil {
 		return err
 	}
 	if err := node.Found(c.Data, c.Identity, id, quorum.FirstRoster(node.VoterOf(id))); err != nil {

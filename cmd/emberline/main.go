@@ -56,7 +56,7 @@ type cli struct {
 	Init   initCmd   `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
 	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine, or a number of laptops."`
 	Join   joinCmd   `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`
-	Token  tokenCmd  `cmd:"" group:"Setting up:" help:"Print a token for a crew, a dispatcher or an administrator."`
+	Token  tokenCmd  `cmd:"" group:"Setting up:" help:"Print a token for a person or a program, or list the tokens."`
 	Serve  serveCmd  `cmd:"" group:"Setting up:" help:"Run a replica."`
 	Retire retireCmd `cmd:"" group:"Setting up:" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
 

@@ -37,13 +37,10 @@ type revokeFlags struct {
 // submit sends revocations, all or none, and reports their results. The note of each says whose key or token it names, if that is known.
 func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Revoke) error {
 	var opts []client.Option
-	if slices.ContainsFunc(revokes, d.losesTokenTo) {
-		if !f.Force {
-			return exitError{exitInvalid, errors.New("nothing was revoked, since that would shut out the token that you are using; " +
-				"first issue one under another name with `emberline token NAME --rights admin`, or give --force")}
-		} else if f.Wait { // it can't ask for the result afterwards
-			opts = append(opts, client.WaitCommitted(f.Timeout))
-		}
+	if err := f.checkOwnToken(d, revokes); err != nil {
+		return err
+	} else if f.Wait && d.losesTokenTo(revokes) { // it can't ask for the result afterwards
+		opts = append(opts, client.WaitCommitted(f.Timeout))
 	}
 	writes := make([]client.Write, len(revokes))
 	for i := range revokes {
@@ -82,10 +79,20 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 	return failure
 }
 
-// losesTokenTo reports whether a revocation shuts out the desk's own token.
-func (d *desk) losesTokenTo(r client.Revoke) bool {
+func (f *revokeFlags) checkOwnToken(d *desk, revokes []client.Revoke) error {
+	if !f.Force && d.losesTokenTo(revokes) {
+		return exitError{exitInvalid, errors.New("nothing was revoked, since that would shut out the token that you are using; " +
+			"first issue one under another name with `emberline token NAME --rights admin`, or give --force")}
+	}
+	return nil
+}
+
+// losesTokenTo reports whether any of some revocations shuts out the desk's own token.
+func (d *desk) losesTokenTo(revokes []client.Revoke) bool {
 	own := trust.Claimed(d.file.Bearer)
-	return r.Token != "" && r.Token == own.Token.ID.String() || r.Name != "" && r.Name == own.Name && int64(own.Issued) < r.IssuedBefore.Unix()
+	return slices.ContainsFunc(revokes, func(r client.Revoke) bool {
+		return r.Token != "" && r.Token == own.Token.ID.String() || r.Name != "" && r.Name == own.Name && int64(own.Issued) < r.IssuedBefore.Unix()
+	})
 }
 
 // tokensSoFar waits for the next whole second. No token is then on the wrong side of it, by
@@ -104,7 +111,7 @@ type revokeReplicaCmd struct {
 
 func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		known, err := knownAt(ctx, d, c.Identity)
+		known, err := knownAt(ctx, d, c.Identity, authorCommitsMax)
 		if err != nil {
 			return err
 		}
@@ -190,7 +197,7 @@ func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
 		})
 	}
 	return c.at(h, func(d *desk) error {
-		known, err := knownAt(ctx, d, c.Identity)
+		known, err := knownAt(ctx, d, c.Identity, authorCommitsMax)
 		if err != nil {
 			return err
 		}
@@ -198,29 +205,10 @@ func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.submit(ctx, d, client.Revoke{Token: c.Target, Note: holder})
-	})
-}
-
-type revokeNameCmd struct {
-	Holder string `arg:"" name:"name" help:"The name in the tokens, in full, as a booking shows it under By."`
-	revokeFlags
-}
-
-func (c *revokeNameCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error {
-		if !c.Force {
-			known, err := knownAt(ctx, d, c.Identity)
-			if err != nil {
-				return err
-			}
-			if err := known.addOwners(ctx, d, c.Holder); err != nil {
-				return err
-			}
-			if err := known.checkName(c.Holder); err != nil {
-				return err
-			}
+		if err := c.submit(ctx, d, client.Revoke{Token: c.Target, Note: holder}); err != nil || holder == "" {
+			return err
 		}
-		return c.submit(ctx, d, tokensSoFar(c.Holder))
+		known.tellOfLeft(ctx, d, holder)
+		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -9,7 +10,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/phrase"
-	"emberline/internal/trust"
 )
 
 type revokeListCmd struct {
@@ -33,7 +33,8 @@ func (c *revokeListCmd) Run(ctx context.Context, h home) error {
 }
 
 type revokeFindCmd struct {
-	Wanted string `arg:"" name:"name" optional:"" help:"A machine or a token's holder. With one, a voter's log is searched too."`
+	Wanted   string `arg:"" name:"name" optional:"" help:"A machine or a token's holder. With one, a voter's log is searched too."`
+	Identity string `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`
 	jsonFlag
 	clientFlags
 }
@@ -63,34 +64,30 @@ func (c *revokeFindCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-// search returns the authors in the log that have the wanted name, or wrote at the wanted machine.
+// search returns the authors that have the wanted name, or wrote at the wanted machine. Those that have not written have no replica.
 func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) (authors []client.Author, err error) {
-	const pageSize = 10_000
-	status, err := d.Status(ctx)
+	known, err := knownAt(ctx, d, c.Identity, 0)
 	if err != nil {
 		return nil, err
-	}
-	if status.Role != trust.Voter {
+	} else if known.searched == "" {
 		fmt.Fprintln(os.Stderr, "Only a voter's log says which tokens were used where. Give --url of one to search it.")
-		return nil, nil
 	}
-	if status.Truncated > 0 {
-		fmt.Fprintf(os.Stderr, "Only the writes after commit %d still say where they were made.\n", status.Truncated)
-	}
-	for entry, err := range d.Log(ctx, status.Truncated, client.PageSize(pageSize)) {
-		if err != nil {
-			return nil, err
-		} else if entry.By == nil { // its body is lost
+	for a := range known.authors {
+		if token := known.tokens[a.Token]; a.Replica == "" && !token.LastWrite.IsZero() {
 			continue
+		} else if a.Replica == "" {
+			a.Rights, a.Issued = token.Rights, token.Issued
 		}
-		if entry.By == nil { // the commit has come back from a camp, without its request
-			continue
-		}
-		a := *entry.By
-		there := a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica })
-		if (there || isCalled(a.Name, c.Wanted)) && !slices.Contains(authors, a) {
+		there := a.Replica != "" && (a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica }))
+		if there || isCalled(a.Name, c.Wanted) {
 			authors = append(authors, a)
 		}
+	}
+	slices.SortFunc(authors, func(a, b client.Author) int {
+		return cmp.Or(a.Issued.Compare(b.Issued), cmp.Compare(a.Token, b.Token), cmp.Compare(a.Replica, b.Replica))
+	})
+	if len(authors) > 0 {
+		known.tellOfUnseen()
 	}
 	return authors, nil
 }
@@ -109,7 +106,11 @@ func (f found) rows() (rows [][]string) {
 		rows = append(rows, []string{k.Role, k.Name, "key " + k.Key, remark})
 	}
 	for _, a := range f.Authors {
-		rows = append(rows, []string{a.Rights, a.Name, "token " + a.Token, "wrote at the replica with key " + a.Replica})
+		remark := "issued here"
+		if a.Replica != "" {
+			remark = "wrote at the replica with key " + a.Replica
+		}
+		rows = append(rows, []string{a.Rights, a.Name, "token " + a.Token, remark})
 	}
 	return rows
 }

@@ -1,10 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,41 +19,29 @@ import (
 // targets are the machines, tokens and names that one replica knows of. A revocation can't be undone, and the rules apply
 // one that names nothing, so what the user typed is checked against these first.
 type targets struct {
-	site    string       // the replica's own
-	sites   []string     // all that it has heard of
-	keys    []client.Key // without a key for a machine that it has only heard of
-	voters  []client.Voter
-	authors map[client.Author]bool
-	owners  []string
-	given   func(name string) (trust.KeyID, time.Time) // see enrol.Given
+	site     string       // the replica's own
+	sites    []string     // all that it has heard of
+	keys     []client.Key // without a key for a machine that it has only heard of
+	voters   []client.Voter
+	authors  map[client.Author]bool
+	tokens   map[string]knownToken // by id
+	owners   []string
+	machine  string                                     // whose keys the command has
+	searched string                                     // which tokens the log has shown, in words; empty away from a voter
+	given    func(name string) (trust.KeyID, time.Time) // see enrol.Given
 }
 
 // authorCommitsMax is how far back a voter's log is read, so that a revocation never waits long. `revoke find` reads all of it.
 const authorCommitsMax = 20_000
 
-// issuedFile lies beside a machine's key. It has a line for each token that was issued there: the id, a space and the name.
-const issuedFile = "issued"
-
-// noteIssued lets a token be found before it has written anything. If that fails, its name takes --force to revoke.
-func noteIssued(keyDir string, c trust.Caller) {
-	if f, err := os.OpenFile(filepath.Join(keyDir, issuedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
-		fmt.Fprintln(f, c.Token.ID, c.Name)
-		f.Close()
-	}
-}
-
-func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
+// knownAt reads so many of a voter's latest commits, or with 0 all of them.
+func knownAt(ctx context.Context, d *desk, keyDir string, commits uint64) (*targets, error) {
 	status, err := d.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t := &targets{site: status.Site, sites: []string{status.Site}, authors: map[client.Author]bool{}}
+	t := &targets{site: status.Site, sites: []string{status.Site}, authors: map[client.Author]bool{}, tokens: map[string]knownToken{}}
 	t.given = func(name string) (trust.KeyID, time.Time) { return enrol.Given(keyDir, name) }
-	issued, _ := os.ReadFile(filepath.Join(keyDir, issuedFile)) // most machines have none
-	for line := range strings.Lines(string(issued)) {
-		id, name, _ := strings.Cut(strings.TrimSpace(line), " ")
-		t.authors[client.Author{Token: id, Name: name}] = true
-	}
 	if t.keys, err = d.Keys(ctx); err != nil {
 		return nil, err
 	}
@@ -78,18 +66,25 @@ func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
 			t.keys = append(t.keys, client.Key{Name: r.Name, Role: r.Role})
 		}
 	}
-	if status.Role == trust.Voter {
-		after := max(status.Truncated, status.Commit-min(status.Commit, authorCommitsMax))
-		for entry, err := range d.AllowStale(func() {}).Log(ctx, after, client.PageSize(authorCommitsMax/2)) {
-			if err != nil { // a log that can't be read must not keep a thief in
-				fmt.Fprintln(os.Stderr, "emberline: warning: the log was not searched:", err)
-				break
-			} else if entry.By != nil {
-				t.authors[*entry.By] = true
-			}
-		}
+	if t.noteIssued(keyDir); status.Role == trust.Voter {
+		t.searchLog(ctx, d, max(status.Truncated, status.Commit-min(status.Commit, cmp.Or(commits, status.Commit))))
 	}
 	return t, nil
+}
+
+func (t *targets) searchLog(ctx context.Context, d *desk, after uint64) {
+	if t.searched = "if they have written"; after > 0 {
+		t.searched += fmt.Sprint(" since commit ", after)
+	}
+	for entry, err := range d.AllowStale(func() {}).Log(ctx, after, client.PageSize(authorCommitsMax/2)) {
+		if err != nil { // a log that can't be read must not keep a thief in
+			fmt.Fprintln(os.Stderr, "emberline: warning: the log was not searched:", err)
+			return
+		} else if entry.By != nil { // a commit that has come back from a camp lacks its request
+			t.authors[*entry.By] = true
+			t.noteToken(*entry.By, entry.AcceptedAt)
+		}
+	}
 }
 
 // addOwners adds those who own a booking under the wanted name, at any site or none. Away from the voters nothing else names a phone's user.
@@ -200,8 +195,8 @@ func checkUnseen(kind, id string, force bool) error {
 	return nil
 }
 
-// checkName refuses a name that nobody is known to have, or that is also short for another.
-func (t *targets) checkName(wanted string) error {
+// names returns all that anybody is known to have.
+func (t *targets) names() []string {
 	names := append(slices.Clone(t.owners), trust.FirstTokenName)
 	for _, k := range t.keys {
 		names = append(names, k.Name)
@@ -209,7 +204,12 @@ func (t *targets) checkName(wanted string) error {
 	for a := range t.authors {
 		names = append(names, a.Name)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !resembles(name, wanted) })
+	return sortedSet(names)
+}
+
+// checkName refuses a name that nobody is known to have, or that is also short for another.
+func (t *targets) checkName(wanted string) error {
+	names := slices.DeleteFunc(t.names(), func(name string) bool { return !resembles(name, wanted) })
 	if !slices.Contains(names, wanted) {
 		return refuseTarget(exitNotFound, names, "this replica knows no machine, booking or recent write of %s; give the name in full, or --force if it is right", wanted)
 	} else if slices.ContainsFunc(names, func(name string) bool { return name != wanted && isCalled(name, wanted) }) {
@@ -229,11 +229,12 @@ func refuseTarget(code int, candidates []string, format string, args ...any) err
 // isCalled lets a name be given without its site.
 func isCalled(name, given string) bool { return name == given || strings.HasPrefix(name, given+"@") }
 
-// resembles reports whether two names are the same but for their sites and spelling.
-func resembles(a, b string) bool {
-	a, _, _ = strings.Cut(a, "@")
-	b, _, _ = strings.Cut(b, "@")
-	return fold.Same(a, b)
+// personOf returns a name without its site and its spelling.
+func personOf(name string) string {
+	short, _, _ := strings.Cut(name, "@")
+	return fold.Key(short)
 }
+
+func resembles(a, b string) bool { return personOf(a) == personOf(b) }
 
 func sortedSet(texts []string) []string { return slices.Compact(slices.Sorted(slices.Values(texts))) }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -11,20 +13,90 @@ import (
 	"golang.org/x/term"
 
 	"emberline/client"
+	"emberline/internal/exchange"
 	"emberline/internal/trust"
 )
 
 type tokenCmd struct {
-	Name     string        `arg:"" help:"Whom it is for; writes record this. Away from the cluster's authority it becomes NAME@SITE."`
-	Rights   string        `default:"crew" enum:"crew,dispatcher,admin" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin. The last two can be issued only where the cluster's authority is kept."`
-	Expires  time.Duration `help:"How long it lasts, as in 720h. Default: for ever."`
-	CodeAt   string        `placeholder:"URL" help:"Print a short code and a QR code in place of the token. They sign one phone in at the replica with this address, within five minutes."`
-	Identity string        `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`
+	Issue tokenIssueCmd `cmd:"" default:"withargs" help:"Print a new token, or one for each person in a file. The word issue may be left out."`
+	List  tokenListCmd  `cmd:"" help:"List the tokens that this machine has issued, and at a voter those that have written. It shows no secret."`
 }
 
-func (c *tokenCmd) Run(ctx context.Context, h home) error {
-	if c.Expires < 0 {
-		return errors.New("--expires must not be negative")
+type tokenIssueCmd struct {
+	Name     string   `arg:"" optional:"" help:"Whom it is for; writes record this. Away from the cluster's authority it becomes NAME@SITE."`
+	From     *os.File `env:"-" unshared:"" xor:"many" placeholder:"FILE" predictor:"file" help:"In place of a name: a CSV file with the column name, and perhaps rights and expires. It prints those with a token for each, or none if any row is bad."`
+	Out      string   `env:"-" unshared:"" placeholder:"FILE" predictor:"file" help:"With --from: write the tokens to this new file, which only you can read."`
+	Rights   string   `default:"crew" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin. The last two can be issued only where the cluster's authority is kept."`
+	Expires  string   `placeholder:"WHEN" help:"How long it lasts, as in 720h, or the day on which it no longer works, as in 2027-11-01. Default: for ever."`
+	CodeAt   string   `xor:"many" placeholder:"URL" help:"Print a short code and a QR code in place of the token. They sign one phone in at the replica with this address, within five minutes."`
+	Identity string   `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`
+}
+
+// expiryOf reads how long a token lasts. Zero is for ever.
+func expiryOf(text string) (time.Time, error) {
+	lasts, err := time.ParseDuration(cmp.Or(text, "0"))
+	expires := time.Now().Add(lasts)
+	if err == nil && lasts == 0 || strings.EqualFold(text, "never") {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.DateOnly, "2006-01-02 15:04", time.DateTime, time.RFC3339} {
+		if err != nil {
+			expires, err = time.ParseInLocation(layout, text, time.Local)
+		}
+	}
+	if err != nil || lasts < 0 || lasts == 0 && expires.Before(time.Now()) {
+		return expires, fmt.Errorf("expires: %q is no time to come; give a length such as 720h, or a day such as %s", text, time.Now().AddDate(0, 6, 0).Format(time.DateOnly))
+	}
+	return expires, nil
+}
+
+// issue takes from the flags what a person's row leaves out.
+func (c *tokenIssueCmd) issue(authority *trust.Authority, p exchange.Person) (string, error) {
+	rights, err := trust.ParseRights(cmp.Or(p.Rights, c.Rights))
+	if err != nil {
+		return "", err
+	}
+	expires, err := expiryOf(cmp.Or(p.Expires, c.Expires))
+	if err != nil {
+		return "", err
+	}
+	return authority.Token(authority.Qualify(p.Name), rights, expires)
+}
+
+// issueAll hands out no token that it could not note, since nothing else would list it.
+func (c *tokenIssueCmd) issueAll(authority *trust.Authority) error {
+	defer c.From.Close()
+	if _, err := os.Stat(c.Out); err == nil && !isStandardOutput(c.Out) {
+		return invalidIf(fmt.Errorf("--out: %s exists, and may hold tokens that are still needed; name a new file", c.Out))
+	}
+	var people []exchange.Person
+	var ids, tokens []string
+	if err := exchange.ReadPeople(c.From, func(p exchange.Person) error {
+		token, err := c.issue(authority, p)
+		bearer := trust.Claimed(token)
+		if p = (exchange.Person{Name: bearer.Name, Rights: bearer.Rights.String()}); !bearer.Expires.IsZero() {
+			p.Expires = bearer.Expires.Format(time.RFC3339)
+		}
+		people, ids, tokens = append(people, p), append(ids, bearer.Token.ID.String()), append(tokens, token)
+		return err
+	}); err != nil {
+		return invalidIf(fmt.Errorf("no token was issued from %s:\n%w", c.From.Name(), err))
+	}
+	err := saveFile(c.Out, func(w io.Writer) error {
+		if err := trust.NoteIssued(c.Identity, tokens...); err != nil {
+			return err
+		}
+		return exchange.WriteTokens(w, people, ids, tokens)
+	})
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Issued %d tokens. Give each person only their own.\n", len(tokens))
+	}
+	return err
+}
+
+func (c *tokenIssueCmd) Run(ctx context.Context, h home) error {
+	if (c.Name == "") == (c.From == nil) || c.Out != "" && c.From == nil {
+		return invalidIf(errors.New("give either a name, or --from and perhaps --out"))
 	}
 	id, err := loadIdentity(c.Identity)
 	if err != nil {
@@ -33,25 +105,20 @@ func (c *tokenCmd) Run(ctx context.Context, h home) error {
 	authority, err := id.Authority(c.Identity)
 	if err != nil {
 		return err
+	} else if c.From != nil {
+		return c.issueAll(authority)
 	}
-	rights, err := trust.ParseRights(c.Rights)
+	token, err := c.issue(authority, exchange.Person{Name: c.Name})
 	if err != nil {
-		return err
-	}
-	var expires time.Time
-	if c.Expires > 0 {
-		expires = time.Now().Add(c.Expires)
-	}
-	token, err := authority.Token(authority.Qualify(c.Name), rights, expires)
-	if err != nil {
-		return err
+		return invalidIf(err)
 	}
 	caller, err := id.Verify(token)
 	if err != nil {
 		return err
+	} else if err := trust.NoteIssued(c.Identity, token); err != nil { // a full disk must not keep a crew from its token
+		fmt.Fprintln(os.Stderr, "emberline: warning: `emberline token list` will lack this token until it writes:", err)
 	}
-	noteIssued(c.Identity, caller)
-	fmt.Fprintf(os.Stderr, "A token for %s, with %s rights. If it is lost: emberline revoke token %s\n", caller.Name, rights, caller.Token.ID)
+	fmt.Fprintf(os.Stderr, "A token for %s, with %s rights. If it is lost: emberline revoke token %s\n", caller.Name, caller.Rights, caller.Token.ID)
 	if c.CodeAt == "" {
 		_, err = fmt.Println(token)
 		return err

@@ -193,7 +193,7 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
-	if err := in.noteGiven(newcomer); err != nil {
+	if err := errors.Join(in.noteGiven(newcomer), trust.NoteIssued(in.Dir, w.Token)); err != nil {
 		return welcome{}, err
 	}
 	in.Enrolled(newcomer)

@@ -40,6 +40,9 @@ var synonyms = map[field][]string{
 	fieldNote:     {"notes"},
 	fieldOwner:    {"for"},
 	fieldRequest:  {"requestno", "requestnumber"},
+
+	fieldName:    {"user", "username", "login"},
+	fieldExpires: {"expiry", "expiration", "expirydate", "expirationdate", "validuntil"},
 }
 
 var remark = regexp.MustCompile(`\(.*\)|\[.*\]`)

@@ -36,15 +36,10 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 // If any row is bad it returns no rows, and an error with a line for each such row. The user has said that the harmless columns call no row off.
 // isUnit says whether the fleet has an id. It is asked only about one that a spreadsheet may have marked.
 func Read(r io.Reader, zone *time.Location, isUnit func(id string) bool, harmless ...string) (File, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
+	data, err := readText(r)
 	if err != nil {
 		return File{}, err
 	}
-	if len(data) > fileBytesMax {
-		return File{}, fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
-	}
-	data = []byte(lineEnds.Replace(string(data)))
-
 	f := &findings{isUnit: isUnit, ignored: map[string]bool{}, settled: map[string]bool{}}
 	for _, heading := range harmless {
 		f.settled[fold.Key(heading)] = true
@@ -67,6 +62,15 @@ func Read(r io.Reader, zone *time.Location, isUnit func(id string) bool, harmles
 		f.Rows, f.Shifts = nil, nil
 	}
 	return f.File, err
+}
+
+// readText returns a file in UTF-8, with plain line ends.
+func readText(r io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
+	if err == nil && len(data) > fileBytesMax {
+		err = fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
+	}
+	return []byte(lineEnds.Replace(string(data))), err
 }
 
 // findings are the rows of a file, and what is wrong with them.

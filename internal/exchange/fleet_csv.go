@@ -7,7 +7,7 @@ import (
 )
 
 func fleetHeader(data []byte) header {
-	return findHeader(data, []field{fieldID, fieldKind, fieldLat, fieldLon}, fieldTags, fieldService)
+	return findHeader(data, fleetOrShiftsAdvice, []field{fieldID, fieldKind, fieldLat, fieldLon}, fieldTags, fieldService)
 }
 
 func (*reading) holds(h header, cells []string) string {

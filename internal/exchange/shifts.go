@@ -44,7 +44,7 @@ func (s Shift) AgreesWithNote(note string) bool {
 }
 
 func shiftsHeader(data []byte) header {
-	h := findHeader(data, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
+	h := findHeader(data, fleetOrShiftsAdvice, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
 		"booking", fieldState, "out_of_service", "by") // an export has these too, so they are passed over without a word
 	if h.line != 0 && h.err == nil && h.zoneOf(fieldStart) != h.zoneOf(fieldEnd) {
 		h.err = fmt.Errorf("%q and %q may be in different time zones; give both the same remark, or none", h.headings[h.at[fieldStart]], h.headings[h.at[fieldEnd]])

@@ -63,8 +63,11 @@ type header struct {
 	err       error
 }
 
-// findHeader returns the early row that names the most fields, under any separator.
-func findHeader(data []byte, required []field, optional ...field) (best header) {
+const fleetOrShiftsAdvice = "the header needs id, kind, lat and lon, separated by commas, semicolons or tabs; " +
+	"for bookings it needs resource, start and end, with times such as 2027-08-03 14:00"
+
+// findHeader returns the early row that names the most fields, under any separator. The advice is for one that lacks a required field.
+func findHeader(data []byte, advice string, required []field, optional ...field) (best header) {
 	for _, separator := range separators {
 		seen := 0
 		for r := range records(data, separator) {
@@ -78,8 +81,7 @@ func findHeader(data []byte, required []field, optional ...field) (best header) 
 	}
 	for _, f := range required {
 		if _, ok := best.at[f]; !ok && best.err == nil {
-			best.err = fmt.Errorf("no column is named %s among %.40q; the header needs id, kind, lat and lon, separated by commas, semicolons or tabs; "+
-				"for bookings it needs resource, start and end, with times such as 2027-08-03 14:00", f, best.headings[:min(len(best.headings), faultsMax)])
+			best.err = fmt.Errorf("no column is named %s among %.40q; %s", f, best.headings[:min(len(best.headings), faultsMax)], advice)
 		}
 	}
 	return best

@@ -49,10 +49,11 @@ func ParseRights(word string) (Rights, error) {
 
 // A Caller is the bearer of a valid token.
 type Caller struct {
-	Name   string
-	Rights Rights
-	Token  state.Credential
-	Issued uint32 // in seconds since 1970, by the issuer's clock
+	Name    string
+	Rights  Rights
+	Token   state.Credential
+	Issued  uint32    // in seconds since 1970, by the issuer's clock
+	Expires time.Time // zero: never
 }
 
 // ErrExpired is returned for a genuine token that is past its time.
@@ -66,10 +67,9 @@ type claims struct {
 
 // A grant is the public part of a token, with its signature checked.
 type grant struct {
-	text    string
-	caller  Caller
-	expires time.Time // zero: never
-	key     ed25519.PublicKey
+	text   string
+	caller Caller
+	key    ed25519.PublicKey
 }
 
 // A shownToken is a grant together with the secret that makes it a token.
@@ -123,8 +123,8 @@ func (i *Identity) VerifyBy(clock func() time.Time, token string) (Caller, error
 	if err != nil {
 		return Caller{}, err
 	}
-	if !t.expires.IsZero() && clock().After(t.expires) {
-		return Caller{}, fmt.Errorf("%w, at %s", ErrExpired, t.expires.UTC().Format(time.RFC3339))
+	if !t.caller.Expires.IsZero() && clock().After(t.caller.Expires) {
+		return Caller{}, fmt.Errorf("%w, at %s", ErrExpired, t.caller.Expires.UTC().Format(time.RFC3339))
 	}
 	return t.caller, nil
 }
@@ -184,9 +184,6 @@ func (i *Identity) parseGrant(text string) (grant, error) {
 	if !i.authorityKey.Equal(signer) {
 		g.caller.Token.Issuer = KeyIDOf(signer)
 	}
-	if c.ExpiresAt != nil {
-		g.expires = c.ExpiresAt.Time
-	}
 	return g, nil
 }
 
@@ -198,6 +195,9 @@ func (c *claims) caller(grant string) Caller {
 	caller.Token.ID = KeyIDOf([]byte(grant[:strings.LastIndexByte(grant, '.')]))
 	if c.IssuedAt != nil {
 		caller.Issued = uint32(min(max(c.IssuedAt.Unix(), 0), math.MaxUint32-1))
+	}
+	if c.ExpiresAt != nil {
+		caller.Expires = c.ExpiresAt.Time
 	}
 	return caller
 }
