@@ -116,7 +116,7 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 func (s *Session) receiptsDue(t Terms) bool {
 	head := s.log.Head().Commit
 	useful := s.following && s.pursuit.isFar(s.peer.Commit(), head, t.ReceiptLag) || !s.following && s.asStandby
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful && s.peer.Commit() >= s.log.LastArchive()
 }
 
 // nextExcerpt returns the receipts that are due, or nil.

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -239,6 +240,23 @@ func TestAStandbySeeksReceiptsOnlyAmongTheCommitsSinceItsLinkOpened(t *testing.T
 		}
 		if m, err := e.message(); err != nil || m.List[0].Seq != seen+1 {
 			t.Errorf("the receipts after %d begin wrong: %v", seen, err)
+		}
+	}
+}
+
+func TestNoReceiptComesAheadOfAnArchive(t *testing.T) {
+	for has, want := range map[bayou.CSN]bool{10: false, 11: true} {
+		s := newSide(t, Far)
+		s.terms.Sign, s.terms.ReceiptLag = func(*wire.Receipts) {}, 1
+		s.commit(10)
+		archive := booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}
+		s.log.Accept("archive", archive.Encode(), time.Unix(1e9, 0))
+		s.commit(500)
+		s.Greet(wire.Hello{})
+		s.HearStatus(wire.Status{Follow: true, Commit: has})
+		s.must(s.HearAsk(wire.Ask{Names: []bayou.Name{{Stream: own, Seq: 100}}}))
+		if out := s.Next(s.now, s.terms); (out.Excerpt != nil) != want {
+			t.Errorf("a peer that has commit %d is sent %+v", has, out)
 		}
 	}
 }

@@ -75,6 +75,9 @@ func (r *replay) queuedThrough(s Stream) uint64 { return max(r.queued[s], r.base
 // its base, as far as the tail has them. But each costs the time and the memory of two writes, so for a long stretch a Rebase may be the cheaper way.
 func (v *View) reach(r *replay, n Name) bool {
 	from := r.queuedThrough(n.Stream) + 1
+	if n.Seq >= from && r.base.Commit < v.log.LastArchive() {
+		return false
+	}
 	if n.Seq >= from+pagedTailMin && n.Seq >= from+uint64(v.Replayed())/2 && v.log.IsCommitted(Name{n.Stream, from}) {
 		return false
 	}

@@ -54,6 +54,10 @@ func (l *Log) LastReceipt() CSN {
 	return 0
 }
 
+// LastArchive returns the commit of the last archive, or zero. No result may come ahead of it: an archive frees
+// requests without changing a row, so a state that lacks it would take the next booking of one for a rival.
+func (l *Log) LastArchive() CSN { return CSN(l.applied.Tables.Season().Commit) }
+
 // Unanswered counts the tentative writes that have no receipt.
 func (l *Log) Unanswered() int {
 	if len(l.receipts.list) == 0 {

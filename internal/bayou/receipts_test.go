@@ -139,3 +139,27 @@ func TestAReceiptHidesNoChange(t *testing.T) {
 		t.Errorf("the changes are %+v", got)
 	}
 }
+
+// An archive frees a request without a change to the booking that had filled it.
+func TestNoReceiptGoesOnAViewThatLacksAnArchive(t *testing.T) {
+	primary, camp := newSite(1, 1), newSite(2, 100_000)
+	book := func(hour state.Minute) booking.Request {
+		need := booking.Need{Resource: "T-14", Window: state.Window{Start: firstHour + 60*hour, End: firstHour + 60*hour + 60}}
+		return booking.Request{Op: booking.Book, By: dispatcher, Number: "E-5", Needs: []booking.Need{need}}
+	}
+	primary.accept("put", putT14, noon)
+	primary.accept("old", book(0), noon)
+	camp.commit(t, mustPropose(t, primary))
+	again := camp.accept("new", book(5), noon)
+	camp.finishReplay()
+	primary.accept("archive", booking.Request{Op: booking.Archive, Before: firstHour + 120, By: state.Author{Name: "ops", Rights: state.Admin}}, noon)
+	camp.commit(t, mustPropose(t, primary))
+	showReceipt(t, primary, camp, again)
+	if old, _ := camp.view.Tentative().Booking("old"); len(old.Slots) != 1 {
+		t.Errorf("the archived booking is shown as %+v", old)
+	}
+	camp.view.Rebase()
+	if camp.finishReplay(); !camp.view.IsFinal(again.Name) || !camp.view.Tentative().Standing("new").Active {
+		t.Error("the new booking is not shown after a rebase")
+	}
+}
