@@ -11,7 +11,11 @@ func (sh *shell) keepLogCoded() {
 	history := sh.folder.History
 	coder := sh.replica.Chain().NewCoder(history.Synced())
 	for sh.ctx.Err() == nil {
-		more, err := coder.Step(history.Synced(), time.Since(sh.began))
+		var more bool
+		var err error
+		if !sh.overloaded.Load() {
+			more, err = coder.Step(history.Synced(), time.Since(sh.began))
+		}
 		if err != nil { // whoever has to send those commits will report it
 			sh.cfg.Log.Debug("can't code the log ahead", "err", err)
 		}

@@ -68,6 +68,7 @@ type Link struct {
 	build  release.Build // as its Hello said
 	census censusLink
 	clock  clockLink
+	share  topology.Share
 
 	presences presenceCount
 

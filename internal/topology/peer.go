@@ -34,7 +34,7 @@ type Peer struct {
 	overdue         bool
 	starved         bool // it says so, and this replica is not
 	outdated        bool // it has fallen silent, though another voter still gets through
-	outrun          bool // see outrunBy
+	relieved        bool // it is overloaded, and another voter is not
 	distant         bool // it names this replica's site, but a satellite lies between them
 	used            bool
 }
@@ -116,6 +116,7 @@ func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: r.quiet(p, now),
 		Hops: p.Hops(), Full: p.status.Full || p.lastChoice(), InUse: p == r.parent || p == r.source,
 		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow, Relayed: p.status.Relayed, Distant: p.distant,
+		Overloaded: p.overloaded(), Refers: p.Refers(),
 	}
 }
 
@@ -123,7 +124,14 @@ func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 func (p *Peer) Used() bool { return p.used }
 
 func (p *Peer) lastChoice() bool {
-	return p.backedOff || p.starved || p.outdated || p.outrun || p.distant
+	return p.backedOff || p.starved || p.outdated || p.distant || p.relieved
+}
+
+func (p *Peer) overloaded() bool { return p.far && isVoter(p.Member) && p.status.Overloaded }
+
+// relieves reports whether it can take the place of a voter that is overloaded. Any other way would be slower still.
+func (p *Peer) relieves() bool {
+	return p.answered && p.hasWay() && p.Hops() <= 1 && !p.status.Overloaded && !p.backedOff
 }
 
 const (
@@ -148,18 +156,6 @@ func (r *Router) outdated(p *Peer, now time.Duration) bool {
 		long := max(now-o.earlier.at, owingSilenceMax+r.slack)
 		return owes && o.far && now-p.heardAt > long && p.Silence != nil && p.Silence() > long
 	})
-}
-
-// behind reports whether it is a voter in another site which says that it is catching up.
-func (p *Peer) behind() bool {
-	return p.far && isVoter(p.Member) && p.status.Horizon > p.status.Commit+laggingCommits
-}
-
-// outrunBy reports whether a camp would wait for this voter to catch up, though another has done so. A change of
-// voter sends some of a backlog twice, so it is not worth making while this one still has much that the camp lacks.
-func (p *Peer) outrunBy(o *Peer, head bayou.CSN) bool {
-	return p.status.Commit < head+laggingCommits &&
-		isVoter(o.Member) && o.hasWay() && !o.behind() && o.status.Commit > p.status.Commit+laggingCommits
 }
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.

@@ -79,6 +79,9 @@ type Link struct {
 	Follows bool          // it gets its commits from this replica
 	Relayed bool          // it is in another site, and this replica is its way to the primary
 	Distant bool          // it names this site, but one of the two is elsewhere
+
+	Overloaded bool   // it is a voter that would have its sites turn to any other
+	Refers     string // or have this one turn to the one named
 }
 
 // A Target is an address to dial.
@@ -189,6 +192,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	hub := !found && (now-p.lastUpper >= patience+p.Slack || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
+		s.followReferral()
 		s.gatherSite()
 	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
 		s.checkWithVoter(upper, outage)
@@ -352,7 +356,7 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	for _, m := range s.dir.seatedVoters() {
 		if l, ok := s.linkTo(m.Name); !ok {
 			voters = append(voters, m)
-		} else if l.Hops != NoRoute {
+		} else if l.Hops != NoRoute && !l.Overloaded {
 			linkedSites = append(linkedSites, m.Site)
 		} else if !l.Known && s.now-l.Opened < answerPatience {
 			return // it is about to answer, and later attempts are already on their way
@@ -453,9 +457,11 @@ func (s *planning) worth(l Link) int {
 	case l.InUse:
 		return 0
 	case l.Hops == NoRoute && !s.mayBeFailingOver(l):
-		return 3
+		return 4
 	case slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Peer.Site == l.Peer.Site }):
-		return 2 // it would be lost along with the link that it stands by for
+		return 3 // it would be lost along with the link that it stands by for
+	case l.Overloaded:
+		return 2
 	}
 	return 1
 }

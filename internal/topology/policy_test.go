@@ -128,6 +128,18 @@ func TestPlan(t *testing.T) {
 			links: []Link{linkTo("v1", 1, true), linkTo("v2", 1, false), linkTo("v3", 1, false)}, drops: []string{"v2"},
 		},
 		{
+			name: "a hub dials the voter that it is referred to", self: "a-server", dials: []string{"v2"},
+			links: []Link{{Peer: cast["v1"], Dialed: true, Known: true, Hops: 1, InUse: true, Refers: "v2"}, linkTo("v3", 1, false)},
+		},
+		{
+			name: "a hub looks for a standby that is not overloaded", self: "a-server", dials: []string{"v2"},
+			links: []Link{linkTo("v3", 1, true), {Peer: cast["v1"], Dialed: true, Known: true, Hops: 1, Overloaded: true}},
+		},
+		{
+			name: "and then gives up the one that is", self: "a-server", drops: []string{"v1"},
+			links: []Link{linkTo("v3", 1, true), {Peer: cast["v1"], Dialed: true, Known: true, Hops: 1, Overloaded: true}, linkTo("v2", 1, false)},
+		},
+		{
 			name: "a hub keeps two voters, those with a way to the primary", self: "a-server",
 			links: []Link{linkTo("v1", NoRoute, false), linkTo("v2", 1, false), linkTo("v3", 0, true)}, drops: []string{"v1"},
 		},

@@ -84,8 +84,6 @@ const (
 	ElectionGrace = 1500 * time.Millisecond
 	// backlogCommits is more than a link has in flight while it keeps up.
 	backlogCommits = 4096
-	// laggingCommits is more than a voter lacks while it follows the primary.
-	laggingCommits = 32 << 10
 	// quietSource, and a round trip, is how long a parent may bring nothing while another peer has more.
 	quietSource = 400 * time.Millisecond
 	// greetingPatience is how long a peer that has been asked for commits may take to answer.
@@ -204,7 +202,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	for _, p := range peers {
 		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
 		p.outdated = needs.Seat == nil && r.outdated(p, now)
-		p.outrun = p.behind() && slices.ContainsFunc(r.voters, func(o *Peer) bool { return p.outrunBy(o, r.log.Head().Commit) })
+		p.relieved = p.overloaded() && slices.ContainsFunc(r.voters, func(o *Peer) bool { return o.relieves() && r.quiet(o, now) < steadyGapMax })
 	}
 	for _, p := range peers {
 		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) && !slices.Contains(needs.Shunned, p) {
@@ -215,6 +213,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	if needs.Seat != nil {
 		primary = r.routeInGroup(now, needs.Seat, peers)
 	} else {
+		r.heedReferral(now)
 		primary = r.routeByHops(now, usable)
 	}
 	if lost := primary == ""; lost != r.lost {

@@ -380,15 +380,42 @@ func TestABacklogPassesAHubWithNoWayOnlyAfterItHasMissedASpell(t *testing.T) {
 	}
 }
 
-func TestACampLeavesAVoterThatIsCatchingUpOnceItWouldWaitForIt(t *testing.T) {
+func TestACampLeavesAnOverloadedVoterOnlyForOneThatIsNot(t *testing.T) {
 	d := newDesk(t, "a-server")
-	lagging := d.link("v3", 1, 100_000)
-	lagging.Hear(wire.Status{Hops: 1, Commit: 100_000, Horizon: 600_000, Primary: "v1"}, d.now)
-	d.link("v1", 0, 600_000)
-	d.expect("while it has much to give", "v3", "v3")
-	d.head = 90_000
+	overloaded := wire.Status{Hops: 1, Commit: 100_000, Horizon: 600_000, Primary: "v1", Overloaded: true}
+	d.link("v3", 1, 100_000).Hear(overloaded, d.now)
+	d.link("b-server", 2, 600_000)
+	d.expect("beside another camp", "v3", "v3")
+	standby := d.dial("v2")
+	standby.Greet(wire.Hello{Self: cast["v2"]}, true, d.now)
+	standby.Hear(overloaded, d.now)
 	d.pass(tick, nil)
-	d.expect("then", "v1", "v1")
+	d.expect("beside one that is no better", "v3", "v3")
+	d.link("v1", 0, 600_000)
+	d.expect("beside one that keeps up", "v1", "v1")
+	if d.peers[0].BackedOff() {
+		t.Error("it is blamed")
+	}
+}
+
+func TestACampHeedsAReferralOnceTheOtherVoterHasAWay(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.link("v1", 1, 0).Hear(wire.Status{Hops: 1, Primary: "v1", Refer: "v2"}, d.now)
+	d.link("v3", 1, 0)
+	d.expect("beside its standby", "v1", "v1")
+	named := d.link("v2", NoRoute, 0)
+	d.expect("while the other has no way", "v1", "v1")
+	d.hear(named, 1, 0)
+	d.pass(time.Second, nil)
+	d.expect("then", "v2", "v2")
+}
+
+func TestOnlyAVoterCanReferACamp(t *testing.T) {
+	d := newDesk(t, "a-server")
+	relay := d.link("b-server", 2, 0)
+	if relay.Hear(wire.Status{Hops: 2, Primary: "v1", Refer: "v2"}, d.now); d.Link(relay, true, d.now).Refers != "" {
+		t.Error("another camp has")
+	}
 }
 
 func TestALaptopThatIsAwayPrefersAVoterToItsServer(t *testing.T) {

@@ -97,7 +97,7 @@ func decodeStatus(body []byte) (Status, error) {
 	if err := decodeControl(body, &s); err != nil {
 		return Status{}, err
 	}
-	return s, checkText(s.Primary)
+	return s, checkText(s.Primary, s.Refer)
 }
 
 func decodeHave(body []byte) (Have, error) {

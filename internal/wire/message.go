@@ -117,6 +117,11 @@ type Status struct {
 	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
 	Sated     bool      `cbor:"37,keyasint,omitempty"` // from the primary to voters: it has enough writes to decide
 
+	// About sharing the sites among the voters.
+	Overloaded bool   `cbor:"38,keyasint,omitempty"` // from a voter: it lags far more than the others, so any of them is better
+	Load       Load   `cbor:"39,keyasint,omitzero"`  // between voters
+	Refer      string `cbor:"43,keyasint,omitempty"` // from a voter: the one that the receiver had better turn to
+
 	// About holds.
 	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space
 	Asked Asked  `cbor:"51,keyasint,omitempty"` // of a receiver that is Full
@@ -128,6 +133,15 @@ type Status struct {
 	// To a voter that the sender is ahead of.
 	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
 	Ahead bayou.CSN   `cbor:"34,keyasint,omitempty"` // the last commit that it has called final, if it lacks the log up to there
+}
+
+// A Load is what a voter's sites ask of it.
+type Load struct {
+	Sites uint32 `cbor:"1,keyasint,omitempty"` // that get their commits from it
+	Pace  uint32 `cbor:"2,keyasint,omitempty"` // the most bytes a second that it has lately sent to one which was far behind
+	Takes bool   `cbor:"3,keyasint,omitempty"` // others may refer sites to it
+
+	Lag time.Duration `cbor:"4,keyasint,omitempty"` // for which it has known of a commit that it has yet to apply
 }
 
 // A SealedHead is the end of a block without its entries. It proves that a commit was made.
