@@ -68,7 +68,8 @@ type end struct {
 	writeAt, heardAt, silence time.Duration
 	sent                      bayou.CSN
 	incoming                  []flight
-	status                    string // as last printed
+	late                      time.Duration // by which those are held up
+	status                    string        // as last printed
 }
 
 // A flight is a message on its way. One with no message is the end of the connection.
@@ -254,7 +255,7 @@ func (n *network) write(e *end) {
 		}
 		m = must(e.peer.checker.Check(must(e.peer.decoder.Decode(e.encoder.Encode(e.sender.Prove(m))))))
 		n.printMessage(e, m)
-		e.peer.incoming = append(e.peer.incoming, flight{n.now + n.delay(e), m})
+		e.peer.incoming = append(e.peer.incoming, flight{n.now + n.delay(e) + e.peer.late, m})
 	}
 }
 

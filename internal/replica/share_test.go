@@ -54,11 +54,9 @@ func TestSitesLeaveAVoterThatIsAliveButLags(t *testing.T) {
 		t.Fatalf("the shares are %v", n.shares())
 	}
 	for i := range 40 {
-		for _, e := range n.hosts[slow].ends { // it takes in only one of the primary's messages at a time
+		for _, e := range n.hosts[slow].ends {
 			if e.peer.at.isVoter() && e.peer.at.voter.primary != nil {
-				for k := range e.incoming {
-					e.incoming[k].arrives = n.now + time.Duration(k+1)*90*time.Millisecond
-				}
+				e.late += 50 * time.Millisecond // it takes in the primary's messages at half their rate
 			}
 		}
 		n.submit(n.hosts[(slow+1)%3], fmt.Sprintf("desk:%d cancel nothing", i+1))
