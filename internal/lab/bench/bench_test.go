@@ -129,7 +129,7 @@ func TestSmoke(t *testing.T) {
 	})
 	t.Run("voters", func(t *testing.T) {
 		t.Parallel()
-		report, err := Voters(t.Context(), VotersOptions{Options: smoke(t), Sites: 4, Backlog: []int{3000, 500}, OfficeMbit: 100, LoseOffice: time.Millisecond})
+		report, err := Voters(t.Context(), VotersOptions{Options: smoke(t), Sites: 4, Backlog: []int{3000, 500}, OfficeMbit: 100, LoseOffice: time.Millisecond, Withhold: map[string]int{"voter-3": 20}})
 		if err != nil {
 			t.Fatal(err)
 		}

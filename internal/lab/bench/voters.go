@@ -33,6 +33,8 @@ type VotersOptions struct {
 	OfficeMbit int64         `placeholder:"N" help:"Cap each office's link at so many Mbit/s."`
 	LoseOffice time.Duration `placeholder:"T" help:"The primary's office loses power this long into the return."`
 	Cores      []string      `sep:"none" placeholder:"CPUS" help:"Confine the primary to these processors, such as 0-3. Repeat it for each other voter, and last for emberlab. Needs taskset."`
+
+	Withhold map[string]int `placeholder:"VOTER=PERCENT" help:"Pause a voter for this share of every 20 ms of the return, as a busy host does. It must outlive --lose-office."`
 }
 
 // VotersReport holds the figures of Voters.
@@ -168,11 +170,10 @@ func (v *votersRun) shapeLinks(ctx context.Context) (err error) {
 }
 
 func (v *votersRun) timeReturn(ctx context.Context) error {
-	primary, err := v.primary(ctx)
-	if err != nil {
+	voters, primary := v.replicas, v.replicas[0]
+	if _, err := primary.api.HandOver(ctx, primary.Name); err != nil { // so that the options can name the survivors
 		return err
 	}
-	voters := append([]*replica{primary}, filter(v.replicas, func(r *replica) bool { return r != primary })...)
 	if err := v.confine(ctx, voters); err != nil {
 		return err
 	}
@@ -189,6 +190,11 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	defer sites.Wait()
 	linked, unlink := context.WithCancel(ctx)
 	defer unlink()
+	release, err := v.withhold(ctx, v.variant.Withhold)
+	if err != nil {
+		return err
+	}
+	defer release()
 	v.say("the links return")
 	before, struck := v.usage(ctx, voters), time.Duration(0)
 	for i, s := range v.sites {
@@ -214,6 +220,7 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	after, needed := v.usage(ctx, voters), slices.Max(lasts)
 	profiler.halt()
 	fed, err := v.awaitFed(ctx, needed)
+	err = errors.Join(err, release())
 	if unlink(); errors.Join(err, load.finish(), monitor.stop()) != nil {
 		return errors.Join(err, load.failure, monitor.failure)
 	}
