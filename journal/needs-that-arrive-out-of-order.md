@@ -46,7 +46,11 @@ Coverage showed that 60 mixed seeds of the simulation reach hardly any of the ne
 
 **We made one regression, and a test in the browser caught it.** A step that its plan passes over has no row of its booking. Its lost part thus became its only row, the booking's history lost the step, and the page's next edit, which names it as its version, was refused as `changed`. The result's attribute now names the booking in that case.
 
-## What is left
+## The last two
 
-- A late write about an older booking still withdraws a divert's need if the diverted book has another `CLIENT`. To order those, a booking's row would have to keep the lines of its book, which is a new field of an effect and so a new rules level.
-- A plan that a camp refuses as `no_rights` for lack of a booking leaves no need.
+We had only read these in the code, and a test then showed each.
+
+- **A late write withdrew a divert's need if the diverted book had another `CLIENT`.** We had thought that a booking's row must keep the lines of its book, and so that this needed a new rules level. But the primary can read that book from its log, as it does for cancels that come ahead. It does so only for a request whose open need is a divert's, so it costs nothing otherwise. A camp's tentative view may still drop the need until the write commits.
+- **A plan that a camp refused as `no_rights` for lack of a booking left no need.** It now goes by the same rule as a book.
+
+The short days are now also played with sessions that change their `CLIENT`. The rules and the model agreed on 3,000 of each kind.

@@ -266,8 +266,11 @@ func (s *speech) speak(until record.Minute) record.Minute {
 		}
 	}
 	if x := last(s.openWants(s.key)); x != nil && x.cause == "diverted" && x.booking != s.request.Booking() {
-		if b := s.bookings[x.booking]; b != nil && b.now().status == "diverted" && countedBefore(s.request, b.made.request) {
-			return 0
+		if b := s.bookings[x.booking]; b != nil && b.now().status == "diverted" && b.made.request.author == s.request.author {
+			if s.precedes(b.made) {
+				return 0
+			}
+			s.unsure = s.unsure || !sameClient(s.request, b.made.request) && (s.Write == nil || b.made.Write == nil)
 		}
 	}
 	for _, later := range row.words {

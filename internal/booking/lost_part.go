@@ -49,7 +49,7 @@ func (rs *Rules) cutShort(w *bayou.Write, step *Request, res *state.Result, chos
 		return !slices.ContainsFunc(step.Needs, func(o Need) bool { return o.Start <= n.Start && n.End <= o.End })
 	}
 	if c := &chosen[0]; len(chosen) == 1 && c.Booking == step.Booking && len(c.Needs) > 0 && !slices.ContainsFunc(c.Needs, exceeds) {
-		e := requestEdit{r: &rs.edited, w: w, req: step, res: res}
+		e := requestEdit{rs: rs, r: &rs.edited, w: w, req: step, res: res}
 		for i := range rs.chosen[0].Effects {
 			if effect := &rs.chosen[0].Effects[i]; effect.Kind == state.PutBooking && effect.Changed {
 				e.after = effect.Row(c.ID, res.By)

@@ -29,6 +29,7 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 			work += rs.conclude(r, stepWrite(w, s), &s.Request, speakers[i], step)
 			loses := s.Op == Amend && step.Outcome == state.Rejected && len(s.Shown.Slots) > 0 && s.storesRequests()
 			if s.Alternative == wanted && (s.Op == Book || loses) {
+				s.misjudged = req.misjudged
 				rs.editRequests(r, stepWrite(w, s), &s.Request, step, res.Cause)
 				rs.merge.revised = rs.merge.revised || loses
 			} else if loses && res.Outcome == state.Applied {

@@ -86,7 +86,7 @@ type Request struct {
 	timing
 	inPlan    inPlan
 	stated    string            // a book's own id, if a receipt has stated its row before the book has come
-	misjudged bool              // Book: its refusal as no_rights stands, though it has the rights by now
+	misjudged bool              // Book, Plan: its refusal as no_rights stands, though it has the rights by now
 	meant     *state.RequestRow // Book: its meantRequest, if it gives a number
 	noted     string            // Book: the write whose note it takes over; see inheritedNote
 	twins     []string          // of which it names one ambiguously; see resolve

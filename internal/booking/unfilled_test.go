@@ -347,6 +347,15 @@ func TestANeedIsListedInWhateverOrderItsWritesArrive(t *testing.T) {
 			camp.returns("rejected no_rights", "rejected no_rights")
 			f.unfilled(id + " ana B200-260 no_rights")
 		},
+		"a camp lacks the booking that a plan names": func(f *fire) {
+			camp, id := f.leave("camp"), "hq.by="+dispatcher.Name+":1"
+			f.do(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
+			f.do("a:1", cancelOf(id), "applied")
+			camp.send("p", planning("t:", anyway(wants("B200-260").numbered(id), wants("C200-260"))), "rejected no_rights")
+			camp.send("q", planning("u:", anyway(wants("C300-360").numbered("hq.by="+dispatcher.Name+":2"))), "rejected no_rights")
+			camp.returns("rejected no_rights", "rejected no_rights")
+			f.unfilled(id+" ana B200-260 no_rights", "t:2 ana C200-260 no_rights")
+		},
 		"a cancelled book comes after its successor's divert": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
@@ -356,6 +365,17 @@ func TestANeedIsListedInWhateverOrderItsWritesArrive(t *testing.T) {
 			camp.returns("rejected cancelled")
 			f.unfilled("E-7 ana B60-120 diverted")
 			f.do("a:4", cancelOf("a:3"), "applied")
+			f.unfilled()
+		},
+		"that successor has another CLIENT": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7").inEpoch(1), "booked A60-120")
+			f.do("a:2", cancelOf("a:1").inEpoch(1), "applied")
+			f.do("z:1", wants("B60-120").numbered("E-7").inEpoch(2), "booked B60-120")
+			f.do("hq:1", takingFrom("z:1", "B60-120"), "booked B60-120")
+			camp.returns("rejected cancelled")
+			f.unfilled("E-7 ana B60-120 diverted")
+			f.do("y:1", cancelOf("a:1").inEpoch(3), "applied")
 			f.unfilled()
 		},
 	})

@@ -65,6 +65,7 @@ type Model struct {
 	steps          []client.Entry
 	outdatedSteps  map[string]bool // those whose if_version fails on the state before their plan
 	failed         int
+	misjudged      bool // the plan at hand was refused as no_rights, and has the rights by now
 	inOwnHold      bool // a failure is being sought as if the plan could enter its site's holds
 	trial          *trial
 	tried          *client.Write // the write or the step that was tried last

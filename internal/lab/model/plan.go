@@ -68,6 +68,7 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 		}
 		m.noteMeant(&steps[i])
 	}
+	misjudged := e.Result.Cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRightsForSteps(authorOf(e))
 	v, free := m.takeID(e)
 	if free {
 		if v, chosen, err = m.choose(e, alternatives); err != nil {
@@ -83,8 +84,10 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 			m.passOver(e, s)
 		}
 	}
-	if v.outcome == client.Rejected && leavesWant(e.Result.Cause) {
+	if v.outcome == client.Rejected && (leavesWant(e.Result.Cause) || misjudged) {
+		m.misjudged = misjudged
 		m.wantSteps(e, alternatives)
+		m.misjudged = false
 	} else if len(chosen) == 1 && chosen[0].Write.Amend != nil {
 		m.noteCutShort(chosen[0].Write.Amend)
 	}
@@ -97,7 +100,7 @@ func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdic
 	switch {
 	case m.isRevoked(by):
 		return rejected("token_revoked", "replica_revoked"), nil, nil
-	case slices.ContainsFunc(m.steps, func(s client.Entry) bool { return s.Write.Cancel == nil && !m.hasRights(by, s.Write) }):
+	case !m.hasRightsForSteps(by):
 		return rejected("no_rights"), nil, nil
 	case e.Shown != nil && e.Shown.Stands:
 		return rejected(e.Shown.Cause), nil, nil
@@ -129,6 +132,10 @@ func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdic
 		}
 	}
 	return cmp.Or(failed, &failure{verdict: rejected(client.Unmet)}).verdict, nil, nil
+}
+
+func (m *Model) hasRightsForSteps(by client.Author) bool {
+	return !slices.ContainsFunc(m.steps, func(s client.Entry) bool { return s.Write.Cancel == nil && !m.hasRights(by, s.Write) })
 }
 
 // failureInOwnHold is for a plan that was shown a refusal, and so is kept out of its site's holds.

@@ -91,7 +91,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	elsewhere := m.fleet.fold(meant.incident) != key.incident
 	named := cmp.Or(m.records[b.request], new(record))
 	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
-	wants := leavesWant(cause) || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
+	wants := leavesWant(cause) || m.misjudged || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
 	switch w := m.wants[key]; {
 	case b.cancelled && m.isFill(e, b, w):
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
@@ -188,7 +188,7 @@ func (m *Model) speak(e *client.Entry, b *record, w *want, until minute) (limit 
 		}
 	}
 	if listed := m.record(w.Booking); w.Cause == client.BreachDiverted && w.reaches(m.open) && listed != b && listed.status == diverted &&
-		listed.author == word.author && CountedBefore(m.orderID(e), listed.id) {
+		listed.author == word.author && (CountedBefore(m.orderID(e), listed.id) || !m.lacked(&deed{commit: listed.commit}) && word.precedes(new(m.editOf(listed.made)))) {
 		return 0
 	}
 	limit = always

@@ -32,7 +32,8 @@ type workday struct {
 	bookings []string
 	lastEdit map[string]string // by booking
 	story    []string
-	requests bool // see unfilled_test.go
+	requests bool   // see unfilled_test.go
+	epoch    uint64 // unless it is zero, each session takes a new CLIENT now and then
 }
 
 type outpost struct {
@@ -44,7 +45,9 @@ type outpost struct {
 
 func (d *workday) id(by state.Author) string {
 	d.ids++
-	if d.requests {
+	if d.epoch > 0 {
+		return fmt.Sprint("app", d.epoch, ".by=", by.Name, ":", d.ids)
+	} else if d.requests {
 		return fmt.Sprint("app.by=", by.Name, ":", d.ids)
 	}
 	return fmt.Sprint(by.Name, ":", d.ids)
@@ -95,6 +98,9 @@ func (d *workday) accept(n int, id string, r booking.Request) {
 	s := &d.sites[n]
 	s.seq++
 	r.Site, r.Accepted, r.DatesTicket = fmt.Sprint("site-", n), uint32(d.now)*60, true
+	if d.epoch > 0 && (r.HasLines(booking.PastLevel) || r.Op == booking.Plan) {
+		r.Lines = []state.Line{{ID: 7, Epoch: d.epoch}}
+	}
 	var rules booking.Rules
 	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(n + 1), Seq: s.seq}, ID: id}
 	rules.Offer(s.view, w.Name, id, &r, booking.Setting{Committed: s.committed})
@@ -162,6 +168,9 @@ func (d *workday) run() error {
 	for i := 0; i < 24 && err == nil; i++ {
 		d.now += state.Minute(15 * d.IntN(3))
 		by, site := authors[d.IntN(len(authors))], d.IntN(len(d.sites))
+		if d.epoch > 0 && d.IntN(3) == 0 {
+			d.epoch++
+		}
 		id := d.id(by)
 		r := d.draw(id, by)
 		if d.requests {

@@ -51,9 +51,14 @@ func (d *workday) checkUnfilled() error {
 
 func TestTheModelAgreesOnRequestsWhoseWritesChangePlaces(t *testing.T) {
 	t.Parallel()
+	t.Run("under one CLIENT", func(t *testing.T) { playRequests(t, 0) })
+	t.Run("under several", func(t *testing.T) { playRequests(t, 1) })
+}
+
+func playRequests(t *testing.T, epoch uint64) {
 	listed := map[client.Cause]int{}
 	for seed := range long.Count(300, 3000, 30000) {
-		d := &workday{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, requests: true}
+		d := &workday{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, requests: true, epoch: epoch}
 		if err := d.run(); err != nil {
 			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
 		}
