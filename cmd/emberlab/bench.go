@@ -16,6 +16,7 @@ type benchCmd struct {
 	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
 	Voters  votersCmd  `cmd:"" help:"Time a mass return at the voters, with stand-ins for the camps."`
+	Sites   sitesCmd   `cmd:"" help:"Link thousands of stand-ins for trucks, kill a voter, and have all return from the dark."`
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
 	Seasons seasonsCmd `cmd:"" help:"Book and archive five seasons, and measure a laptop in each."`
@@ -56,6 +57,13 @@ type votersCmd struct{ bench.VotersOptions }
 func (c *votersCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Voters(ctx, c.VotersOptions))
+}
+
+type sitesCmd struct{ bench.SitesOptions }
+
+func (c *sitesCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Sites(ctx, c.SitesOptions))
 }
 
 type restartCmd struct{ bench.Options }

@@ -137,6 +137,16 @@ func TestSmoke(t *testing.T) {
 			t.Error("the options were not followed")
 		}
 	})
+	t.Run("sites", func(t *testing.T) {
+		t.Parallel()
+		report, err := Sites(t.Context(), SitesOptions{Options: smoke(t), Sites: 12, Steady: time.Second, Kill: "primary", Dark: 12_000, Idle: time.Second, OfficeMbit: 100})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if d := report.Dark; report.Steady.AtCamps == 0 || report.Killed.FinalsS == 0 || d.Own.LastS == 0 || d.FloorS == 0 || report.Away.Missed < 12_000 || report.Away.OwnS <= 0 {
+			t.Errorf("figures are missing: %+v", report)
+		}
+	})
 	t.Run("phones", func(t *testing.T) {
 		t.Parallel()
 		opts := SurgeOptions{Options: smoke(t), Phones: 10, Fault: "power"}

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -15,11 +13,7 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/bayou"
-	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
-	"emberline/internal/lab/standin"
-	"emberline/internal/trust"
 )
 
 // VotersOptions choose a variant of Voters.
@@ -47,7 +41,7 @@ type VotersReport struct {
 	Backlog   int      `json:"backlog"` // of all
 	Killed    []string `json:"killed,omitzero"`
 	FailoverS float64  `json:"failover_s,omitzero"`
-	// Committed is when the sites' backlogs had, and Fed when the sites had been sent about all of the log up to there.
+	// Committed is when the sites' backlogs had, and Fed when the sites had been sent the log up to there.
 	Committed   Progress          `json:"backlogs_committed"`
 	Fed         Progress          `json:"sites_fed"`
 	Stages      map[string]Stages `json:"us_per_commit,omitzero"`
@@ -63,32 +57,23 @@ type votersRun struct {
 	report  VotersReport
 }
 
-type standIn struct {
-	*standin.Site
-	proxy string
-	last  string // id
-}
-
 // Voters times a mass return at real voters. The camps are stand-ins, whose links have no limit unless one is named.
 func Voters(ctx context.Context, opts VotersOptions) (*VotersReport, error) {
 	size, err := opts.size()
 	if err != nil {
 		return nil, err
 	}
-	if opts.Cluster != "" || opts.Build != "" || opts.Packets {
-		return nil, errors.New("stand-ins need a lab in this process, so leave out --cluster, --build and --packets")
-	}
 	if opts.Sites < 1 || len(opts.Backlog) == 0 || slices.Min(opts.Backlog) < 1 || given(opts.Missed, 0) < 0 || opts.OfficeMbit < 0 {
 		return nil, errors.New("--sites and --backlog must be at least 1, and --missed and --office-mbit can't be negative")
 	}
 	size.voters, size.camps = cmp.Or(opts.Voters, size.voters), 0
-	if n := len(opts.Cores); n != 0 && n != size.voters+1 {
-		return nil, fmt.Errorf("give --cores %d times: for each voter, and for emberlab", size.voters+1)
+	if err := checkStandIns(opts.Options, size, opts.Cores); err != nil {
+		return nil, err
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*VotersReport, error) {
 		v := &votersRun{harness: h, variant: opts, report: VotersReport{About: h.about("voters"), Sites: opts.Sites}}
 		v.report.Link = cmp.Or(opts.Link, "none")
-		for _, step := range []func(context.Context) error{v.writeApart, v.shapeLinks, v.timeReturn, v.conclude} {
+		for _, step := range []func(context.Context) error{v.enrol, v.writeApart, v.shapeLinks, v.timeReturn, v.conclude} {
 			if err := step(ctx); err != nil {
 				return nil, err
 			}
@@ -119,62 +104,31 @@ func (v *votersRun) writeApart(ctx context.Context) error {
 }
 
 func (v *votersRun) acceptBacklogs(writtenApart int) error {
-	authority, err := trust.LoadAuthority(filepath.Join(v.labDir, cluster.AuthorityDir))
-	if err != nil {
-		return err
-	}
-	var work []func() error
-	fleet, working := v.world.Fleet(), make(chan struct{}, runtime.GOMAXPROCS(0))
-	for i := range v.variant.Sites {
-		site, err := standin.New(authority, fmt.Sprint("camp-", i+1), v.token)
-		if err != nil {
-			return err
-		}
-		s, requests := &standIn{Site: site}, v.world.NewClient(i%campsOfOffices)
-		v.sites, work = append(v.sites, s), append(work, func() error {
-			working <- struct{}{}
-			defer func() { <-working }()
-			writes := make([]client.Write, nth(v.variant.Backlog, i, 0))
-			for n := range writes {
-				requests.Elapsed = n * writtenApart / len(writes)
-				writes[n] = requests.Next()
-			}
-			s.last = writes[len(writes)-1].ID
-			v.ledger.enterHeld(&replica{Replica: cluster.Replica{Name: s.Name, Site: s.Name}}, writes)
-			return s.Accept(fleet, writes, absence)
-		})
-	}
-	return each(work, func(do func() error) error { return do() })
+	return each(v.sites, func(s *standIn) error {
+		return s.accept(nth(v.variant.Backlog, slices.Index(v.sites, s), 0), 0, writtenApart, absence)
+	})
 }
 
-// shapeLinks keeps the stand-ins out of the emulated network where that would hold nothing back, since it costs cores.
-func (v *votersRun) shapeLinks(ctx context.Context) (err error) {
-	office, err := link.Named("wan")
-	if err != nil {
-		return err
-	}
-	office.UpBits, office.DownBits = v.variant.OfficeMbit*1e6, v.variant.OfficeMbit*1e6
-	if err := v.shape(office, v.offices()...); err != nil || v.opts.Link == "" && v.variant.OfficeMbit == 0 {
-		return err
-	}
-	var camp link.Profile
+// enrol keeps the stand-ins out of the emulated network where that would hold nothing back, since it costs cores.
+func (v *votersRun) enrol(context.Context) error {
+	var camp *link.Profile
 	if v.opts.Link != "" {
-		camp = v.link
+		camp = &v.link
+	} else if v.variant.OfficeMbit > 0 {
+		camp = new(link.Profile)
 	}
-	for _, s := range v.sites {
-		if s.proxy, err = v.lab.(*cluster.Cluster).AddCamp(s.Name, camp); err != nil {
-			return err
-		}
+	crowd, err := v.newCrowd()
+	if err == nil {
+		v.sites, err = v.newStandIns(crowd, v.variant.Sites, false, camp)
 	}
-	return nil
+	return err
 }
+
+func (v *votersRun) shapeLinks(context.Context) error { return v.capOffices(v.variant.OfficeMbit) }
 
 func (v *votersRun) timeReturn(ctx context.Context) error {
-	voters, primary := v.replicas, v.replicas[0]
-	if _, err := primary.api.HandOver(ctx, primary.Name); err != nil { // so that the options can name the survivors
-		return err
-	}
-	if err := v.confine(ctx, voters); err != nil {
+	voters, err := v.confineVoters(ctx, v.variant.Cores)
+	if err != nil {
 		return err
 	}
 	runtime.GC()
@@ -197,18 +151,14 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	defer release()
 	v.say("the links return")
 	before, struck := v.usage(ctx, voters), time.Duration(0)
-	for i, s := range v.sites {
-		var addrs []string
-		for n := range voters {
-			addrs = append(addrs, voters[(i+n)%len(voters)].Peer)
-		}
-		sites.Go(func() { s.Return(linked, s.proxy, addrs) })
+	for _, s := range v.sites {
+		sites.Go(func() { s.Run(linked) })
 	}
 	if after := v.variant.LoseOffice; after > 0 {
 		if err := sleep(ctx, after); err != nil {
 			return err
 		}
-		if struck, err = v.now(), v.cutPower(primary.Site); err != nil {
+		if struck, err = v.now(), v.cutPower(voters[0].Site); err != nil {
 			return err
 		}
 	}
@@ -219,8 +169,7 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	}
 	after, needed := v.usage(ctx, voters), slices.Max(lasts)
 	profiler.halt()
-	fed, err := v.awaitFed(ctx, needed)
-	err = errors.Join(err, release())
+	fed, err := v.awaitFed(ctx, v.sites, needed)
 	if unlink(); errors.Join(err, load.finish(), monitor.stop()) != nil {
 		return errors.Join(err, load.failure, monitor.failure)
 	}
@@ -251,20 +200,6 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	return err
 }
 
-func (v *votersRun) confine(ctx context.Context, voters []*replica) error {
-	pids := []int{}
-	for _, voter := range voters {
-		pids = append(pids, voter.PID)
-	}
-	pids = append(pids, os.Getpid())
-	for i, cores := range v.variant.Cores {
-		if err := confine(ctx, pids[i], cores); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // confine keeps all threads of a process to some processors.
 func confine(ctx context.Context, pid int, cores string) error {
 	if out, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", cores, strconv.Itoa(pid)).CombinedOutput(); err != nil {
@@ -288,22 +223,6 @@ func (v *votersRun) awaitBacklogs(ctx context.Context) ([]uint64, error) {
 		status, _ := voter.api.Status(ctx)
 		return fmt.Errorf("%s is at commit %d with %d waiting %s", voter.Name, status.Commit, status.Tentative, status.Stalled)
 	})
-}
-
-// awaitFed returns when each site was seen to be within a frame of a commit.
-func (v *votersRun) awaitFed(ctx context.Context, commit uint64) (fed []time.Duration, err error) {
-	hungry := slices.Clone(v.sites)
-	err = v.await(ctx, "the sites to be sent the log", closePoll, func() error {
-		hungry = slices.DeleteFunc(hungry, func(s *standIn) bool { return s.Commit()+bayou.BlockEntriesMax >= commit })
-		for len(fed)+len(hungry) < len(v.sites) {
-			fed = append(fed, v.now())
-		}
-		if len(hungry) > 0 {
-			return fmt.Errorf("%s has about %d of %d commits", hungry[0].Name, hungry[0].Commit(), commit)
-		}
-		return nil
-	})
-	return fed, err
 }
 
 func (v *votersRun) conclude(ctx context.Context) error {

@@ -2,122 +2,274 @@ package standin
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/release"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-const (
-	beat        = time.Second
-	silenceMax  = 5 * time.Second
-	redialAfter = 100 * time.Millisecond
-	// uploadBatch is the writes in one message.
-	uploadBatch = 2048
-)
+// planEvery and planEveryFed are a real replica's.
+const planEvery, planEveryFed = 100 * time.Millisecond, 250 * time.Millisecond
 
-// Return links with the voters at these addresses, through the proxy if there is one, until the context ends.
-// It starts with the first two, and turns to the next whenever a link fails.
-func (s *Site) Return(ctx context.Context, proxy string, voters []string) {
-	transport := peer.NewTransport(s.id, peer.Options{Proxy: proxy, TCPOnly: true})
-	var links sync.WaitGroup
-	defer links.Wait()
-	for turn := 0; ctx.Err() == nil; turn++ {
-		linked, unlink := context.WithCancel(ctx)
-		links.Go(func() { s.link(linked, transport, voters[(turn+1)%len(voters)], false) })
-		s.link(linked, transport, voters[turn%len(voters)], true)
-		unlink()
-		time.Sleep(redialAfter)
+// A link is guarded by its site's lock.
+type link struct {
+	peer *topology.Peer
+	conn *peer.Conn
+	wake chan struct{}
+	end  context.CancelFunc
+
+	answered, asked bool
+	sent            int // of the site's writes, or held by the voter
+	told            wire.Status
+	toldAt          time.Duration
+}
+
+// routersLog shows the router a site whose lock is held.
+type routersLog struct{ *Site }
+
+func (s routersLog) Head() bayou.Point           { return bayou.Point{Commit: s.commit} }
+func (s routersLog) Tips() []bayou.Name          { return nil }
+func (s routersLog) IsCommitted(bayou.Name) bool { return true }
+
+// Run keeps the site linked until the context ends.
+func (s *Site) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	dir := topology.NewDirectory(s.self, s.crowd.voters)
+	policy := topology.NewPolicy(dir, nil, rand.New(rand.NewPCG(uint64(s.signer.Stream()), 0)), s.crowd.now())
+	s.mu.Lock()
+	s.router = topology.NewRouter(dir, routersLog{s}, slog.New(slog.DiscardHandler), s.crowd.now())
+	s.mu.Unlock()
+	for next := time.NewTimer(rand.N(planEvery)); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-next.C:
+		}
+		dials, lost := s.plan(policy)
+		for _, target := range dials {
+			tasks.Go(func() { s.dial(ctx, target) })
+		}
+		if next.Reset(planEveryFed); lost {
+			next.Reset(planEvery)
+		}
 	}
 }
 
-// link runs one connection to its end. That to the parent takes the backlog up and the log down.
-func (s *Site) link(ctx context.Context, transport *peer.Transport, addr string, parent bool) {
-	conn, err := transport.Dial(ctx, addr, false)
+func (s *Site) plan(policy *topology.Policy) (dials []topology.Target, lost bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.choose()
+	var links []topology.Link
+	for _, l := range s.links {
+		links = append(links, s.router.Link(l.peer, l.answered, now))
+	}
+	plan := policy.Plan(now, s.router.OutOfTouch(now), links)
+	for _, l := range s.links {
+		if slices.Contains(plan.Drop, l.peer.Name) {
+			l.end()
+		}
+	}
+	s.dials += len(plan.Dial)
+	return plan.Dial, s.router.Lost()
+}
+
+func (s *Site) choose() (now time.Duration) {
+	now, parent, source := s.crowd.now(), s.router.Parent(), s.router.Source()
+	if s.router.Choose(now, topology.Needs{}); parent != s.router.Parent() || source != s.router.Source() {
+		s.wakeLinks()
+	}
+	return now
+}
+
+func (s *Site) wakeLinks() {
+	for _, l := range s.links {
+		l.raise()
+	}
+}
+
+func (l *link) raise() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// dial runs one connection to its end.
+func (s *Site) dial(ctx context.Context, target topology.Target) {
+	conn, err := s.transport.Dial(ctx, target.Addr, false)
 	if err != nil {
 		return
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if conn.SetFar(true); parent {
-		conn.SetSilence(silenceMax)
-	}
-	held := make(chan uint64, 1)
-	go func() {
-		defer end()
-		s.read(conn, held)
-	}()
-
-	sender := origin.NewSender(origin.NotaryOf(s.id), wire.Camp, wire.Voter)
-	send := func(messages ...wire.Message) bool {
-		status := wire.Status{Commit: bayou.CSN(s.commit.Load()), Hops: 2, Follow: parent, Ready: true, Waiting: uint32(len(s.backlog))}
-		return conn.Send(conn.Encode(sender.ProveAll(append(messages, status)...))) == nil
-	}
-	if !send(s.greeting(parent)...) {
+	l := &link{conn: conn, end: end, wake: make(chan struct{}, 1)}
+	l.peer = topology.NewPeer(wire.Member{Name: conn.Name, Role: conn.Role}, conn.Credential.ID, &target, s.crowd.now())
+	l.peer.Silence = conn.Silence
+	greeting := s.open(l)
+	if greeting == nil {
 		return
 	}
-	beats := time.NewTicker(beat)
-	defer beats.Stop()
-	for alive := true; alive; {
-		select {
-		case sent := <-held:
-			for rest := s.backlog[sent:]; parent && alive && len(rest) > 0; rest = rest[min(len(rest), uploadBatch):] {
-				alive = send(wire.Writes(rest[:min(len(rest), uploadBatch)]))
+	defer s.close(l)
+	conn.SetFar(true)
+	conn.SetSilence(antientropy.Far.Pace().Silence)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() { s.write(ctx, l, greeting) })
+	s.read(l)
+	end()
+}
+
+// open returns the first messages of a link, or nil if it is not wanted.
+func (s *Site) open(l *link) []wire.Message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.links, func(o *link) bool { return o.peer.Name == l.peer.Name }) || s.router.Surplus(l.peer, s.crowd.now()) {
+		return nil
+	}
+	s.links = append(s.links, l)
+	s.router.Add(l.peer, s.crowd.now())
+	s.choose()
+	hello := wire.Hello{Self: s.self, Commit: s.commit, Digest: s.digest, Build: release.This(), Stream: s.signer.Stream(), Sealers: s.sealers}
+	if s.waiting() > 0 {
+		hello.Tips = []bayou.Name{s.writes[len(s.writes)-1].Name}
+	}
+	greeting := []wire.Message{hello, s.tell(l), wire.Have{}}
+	if s.self.Role == wire.Camp {
+		greeting = append(greeting, wire.Clocks{{Milli: time.Now().UnixMilli()}})
+	}
+	return greeting
+}
+
+func (s *Site) close(l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.links = slices.DeleteFunc(s.links, func(o *link) bool { return o == l })
+	s.router.Remove(l.peer)
+	s.choose()
+}
+
+func (s *Site) status(l *link) wire.Status {
+	status := wire.Status{Ready: true}
+	s.router.Describe(&status, l.peer, false)
+	return status
+}
+
+func (s *Site) tell(l *link) wire.Status {
+	l.told, l.toldAt = s.status(l), s.crowd.now()
+	status := l.told
+	status.Commit, status.Waiting = s.commit, uint32(s.waiting())
+	return status
+}
+
+func (s *Site) write(ctx context.Context, l *link, messages []wire.Message) {
+	sender, heartbeat := origin.NewSender(origin.NotaryOf(s.id), s.self.Role, wire.Voter), antientropy.Far.Pace().Heartbeat
+	for idle := time.NewTimer(0); ; {
+		messages = append(messages, s.due(l, heartbeat)...)
+		if len(messages) > 0 {
+			if l.conn.Send(l.conn.Encode(sender.ProveAll(messages...))) != nil {
+				return
 			}
-		case <-beats.C:
-			alive = send()
+			messages = nil
+			continue
+		}
+		idle.Reset(l.toldAt + heartbeat - s.crowd.now())
+		select {
+		case <-l.wake:
+		case <-idle.C:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Site) greeting(parent bool) []wire.Message {
-	stream := s.signer.Stream()
-	hello := wire.Hello{Self: wire.Member{Name: s.id.Name, Site: s.Name, Role: wire.Camp, Addr: "127.0.0.1:1", Since: 1}, Build: release.This(), Stream: stream}
-	if len(s.backlog) > 0 {
-		hello.Tips = []bayou.Name{s.backlog[len(s.backlog)-1].Name}
+// due returns what to send next. As a real site does, it sends writes to its source before that has answered.
+func (s *Site) due(l *link, heartbeat time.Duration) (messages []wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.status(l) != l.told || s.crowd.now()-l.toldAt >= heartbeat {
+		messages = append(messages, s.tell(l))
 	}
-	messages := []wire.Message{hello, wire.Have{}, wire.Clocks{{Milli: time.Now().UnixMilli()}}}
-	if parent {
-		messages = append(messages, wire.Ask{Names: []bayou.Name{{Stream: stream}}})
+	source, behind := l.peer == s.router.Source(), !l.peer.Greeted() || l.peer.Status().Commit > s.commit+antientropy.ReceiptLagMin
+	if source && behind && !l.asked && s.waiting() > 0 {
+		l.asked, messages = true, append(messages, wire.Ask{Names: []bayou.Name{{Stream: s.signer.Stream(), Seq: uint64(s.final)}}})
+	}
+	if (l.peer == s.router.Parent() || source && !l.answered) && s.waiting() > 0 {
+		rest := s.writes[min(max(l.sent, s.final), len(s.writes)):]
+		if batch := rest[:min(len(rest), antientropy.OfferQuota.Writes)]; len(batch) > 0 {
+			l.sent, messages = int(batch[len(batch)-1].Seq), append(messages, wire.Writes(batch))
+		}
 	}
 	return messages
 }
 
-// read says once how much of the backlog the voter holds already.
-func (s *Site) read(conn *peer.Conn, held chan<- uint64) {
-	decoder := wire.NewDecoder()
-	for {
-		frame, err := conn.ReceiveFrame()
+func (s *Site) read(l *link) {
+	for decoder := wire.NewDecoder(); ; {
+		frame, err := l.conn.ReceiveFrame()
 		if err != nil {
 			return
 		}
-		if first, ofLog := wire.PeekAtLog(frame); ofLog {
-			s.commit.Store(max(s.commit.Load(), uint64(max(first, 1)-1)))
-			continue
-		}
-		m, err := decoder.Decode(frame)
-		if err != nil {
-			return
-		}
-		if have, ok := m.(wire.Have); ok && held != nil {
-			var seq uint64
-			for _, name := range have.Names {
-				if name.Stream == s.signer.Stream() {
-					seq = min(name.Seq, uint64(len(s.backlog)))
-				}
+		var m wire.Message
+		seen, ofLog := wire.PeekAtLog(frame)
+		if !ofLog || s.witness {
+			if m, err = decoder.Decode(frame); err != nil {
+				return
 			}
-			held <- seq
-			held = nil
+		}
+		if commits, ok := m.(wire.Commits); ok {
+			s.crowd.note(commits.Block)
+			wire.Release(m)
+		}
+		if ofLog {
+			s.hearLog(l, seen, len(frame))
+		} else {
+			s.hear(l, m)
 		}
 	}
 }
 
-// Commit is about as far as the site has been sent the log: up to where the last frame began.
-func (s *Site) Commit() uint64 { return s.commit.Load() }
+func (s *Site) hearLog(l *link, seen wire.Glimpse, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.crowd.now()
+	if s.logBytes += bytes; seen.Last > s.commit {
+		s.commit, s.digest, s.arrivals = seen.Last, seen.Digest, append(s.arrivals, arrival{now, seen.Last})
+	}
+	for _, r := range seen.Receipts {
+		if s.receipts[r.Commit] == 0 {
+			s.receipts[r.Commit] = now
+		}
+	}
+	l.peer.Hear(wire.Optional{}, now)
+	l.peer.Status().Commit = max(l.peer.Status().Commit, seen.Last)
+	s.router.Fed(bytes, now)
+}
+
+func (s *Site) hear(l *link, m wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.peer.Hear(m, s.crowd.now())
+	switch m := m.(type) {
+	case wire.Hello:
+		l.peer.Greet(m, true, s.crowd.now())
+		s.sealers = m.Sealers
+	case wire.Have:
+		if i := slices.IndexFunc(m.Names, func(n bayou.Name) bool { return n.Stream == s.signer.Stream() }); i >= 0 {
+			l.sent = max(l.sent, int(m.Names[i].Seq))
+		}
+		l.answered = true
+	}
+	if s.choose(); l.peer == s.router.Source() {
+		l.raise()
+	}
+}
