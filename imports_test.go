@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/audit", "internal/demand", "internal/exchange", "internal/profile"},
 	{"internal/phrase", "internal/timesheet"},
 	{"internal/api", "internal/enrol"},
-	{"internal/node", "internal/web", "internal/fill", "internal/handover"},
+	{"internal/node", "internal/web", "internal/fill", "internal/warn", "internal/handover"},
 	{"internal/replica"},
 	{"internal/auth", "internal/antientropy", "internal/topology"},
 	{"internal/commit", "internal/peer", "internal/origin"},

@@ -12,7 +12,7 @@ func TestArchivedTimeIsNotOffered(t *testing.T) {
 		t.Fatal(err)
 	}
 	for start, want := range map[state.Minute]bool{99: false, 100: true} {
-		if got := available(tables, "camp", state.Window{Start: start, End: 200})(&state.Resource{ID: "T"}); got != want {
+		if got := available(tables, "camp", state.Window{Start: start, End: 200})(&state.Resource{ID: "T"}, 0); got != want {
 			t.Errorf("from minute %d, offered is %t", start, got)
 		}
 	}

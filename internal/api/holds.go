@@ -124,8 +124,8 @@ func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
 }
 
 // available reports whether a resource that is free is not kept from the site.
-func available(view state.Reader, site string, w state.Window) func(*state.Resource) bool {
-	return func(r *state.Resource) bool {
+func available(view state.Reader, site string, w state.Window) func(*state.Resource, state.Distance) bool {
+	return func(r *state.Resource, _ state.Distance) bool {
 		return w.Start >= view.Season().Before && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -93,7 +94,7 @@ func (wr *writer) convert(c *call, sent *client.Write) (w replica.Write, p *clie
 		return w, invalid("upgrade", "can't be sent as a write", "POST /v1/upgrade at a voter, which first checks the other voters")
 	case w.Request.Op == booking.SwitchHold:
 		return w, invalid("switch_hold", "is for the primary alone", "send put_hold, with the when that you want")
-	case c.caller.Rights < needed:
+	case !w.Request.HasRights():
 		return w, forbidden(field, needed)
 	}
 	return w, nil
@@ -131,6 +132,10 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 	} else if ok {
 		return nil, blame(conflict.Index, problem(http.StatusConflict, conflict.Step+"id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
+	}
+	if early, ok := errors.AsType[*replica.LevelError](err); ok {
+		return nil, blame(early.Index, problem(http.StatusConflict, early.Field, fmt.Sprintf("needs rules level %d, and level %d is in force here", early.Needs, early.InForce),
+			"an administrator raises it with `emberline upgrade`, once every voter runs this release"))
 	}
 	if wrong, ok := errors.AsType[*replica.TicketError](err); ok {
 		return nil, blame(wrong.Index, wrongTicket())

@@ -24,8 +24,11 @@ const (
 	placeRow           // where it is
 	authorRow          // an author's writes, and those in one stream
 	streamRow
-	originRow // the writes of one replica's key, at whichever site it has stood
+	originRow   // the writes of one replica's key, at whichever site it has stood
+	registerRow // the incidents and the duty limits, as one row
 )
+
+const registerRowID = "register"
 
 type rowList []bayou.Row
 
@@ -89,7 +92,7 @@ func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 	if rs.request.load(w.Body, min(rs.Level(r), release.LevelMax)) != nil {
 		return nil
 	}
-	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
+	if !req.HasRights() {
 		return nil
 	}
 	req.resolve(r)
@@ -138,6 +141,8 @@ func (l *rowList) addAltered(r state.Reader, write string, req *Request) {
 		for id := range req.givenUp {
 			l.add(ownedRow, ownedBy(id, req.By.Name))
 		}
+	case PutIncident, PutLimit:
+		l.add(registerRow, registerRowID)
 	case Put:
 		l.add(resourceRow, req.Resource.ID)
 	case Move:
@@ -191,6 +196,9 @@ func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 		if id := req.anothersID(); id != "" && !r.Standing(id).Taken {
 			l.add(freeRow, id)
 		}
+		if req.AtIncident || len(r.Limits())+len(r.Incidents()) > 0 {
+			l.add(registerRow, registerRowID)
+		}
 		for i := range req.Needs {
 			l.addNeed(r, req, i)
 		}
@@ -212,6 +220,12 @@ func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 		for id := range req.givenUp {
 			l.addBooking(r, id)
 		}
+	case Told:
+		for i := range req.Marks {
+			l.addBooking(r, req.Marks[i].Booking)
+		}
+	case PutIncident, PutLimit:
+		l.add(registerRow, registerRowID)
 	case Put, Move:
 		l.add(resourceRow, req.Resource.ID)
 		l.add(placeRow, req.Resource.ID)
@@ -301,9 +315,14 @@ func (l *rowList) addChoices(r state.Reader, n *Need) {
 }
 
 // addSlot adds a slot's resource, and whatever is in the slot now. The first few bookings will do, since that bounds the work.
+// Under a duty limit, the bookings around the slot may be in its way too.
 func (l *rowList) addSlot(r state.Reader, s state.Slot) {
 	l.addResource(r, s.Resource, s.Window)
-	for _, c := range r.Claims(s.Resource, s.Window, DivertMax+1) {
+	claims := r.Claims(s.Resource, s.Window, DivertMax+1)
+	if limit := limitInWay(r, s, 0, ""); limit != nil {
+		claims = append(claims, r.Claims(s.Resource, state.DutyReach(s.Window, limit.Per, 0), claimsJudgedMax)...)
+	}
+	for _, c := range claims {
 		l.addBooking(r, c.Booking)
 	}
 	for _, down := range r.ServiceWindows(s.Resource) {

@@ -82,6 +82,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:
+		if req != nil && (req.Op == PutIncident || req.Op == PutLimit) {
+			return fmt.Sprintf("there can be only %d incidents and %d duty limits; remove some", state.IncidentsMax, state.LimitsMax)
+		}
 		return fmt.Sprintf("there can be only %d holds that are not over, %d in all, and %d service windows of one resource; end some", HoldsMax, HoldsKeptMax, ServiceWindowsMax)
 	case state.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
@@ -188,7 +191,7 @@ func asked(req *Request) string {
 		return "this operation"
 	}
 	least, field := req.LeastRights()
-	if least == state.Crew && (req.Op == Book || req.Op == Plan) {
+	if req.By.Rights != state.Track && least == state.Crew && (req.Op == Book || req.Op == Plan) {
 		return "a request that is another name's id, before any write has that id; ask a dispatcher"
 	}
 	return field
@@ -212,6 +215,10 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 		need, needs, id = &req.Needs[res.Need], len(req.Needs), cmp.Or(req.Booking, id)
 	}
 	wanted := cmp.Or(need.Resource, "the wanted resource")
+	var incident *state.Point
+	if req != nil {
+		incident = req.incidentPlace(r)
+	}
 	var reason string
 	switch res.Cause {
 	case state.CauseHeld:
@@ -233,6 +240,8 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 		if holds := r.HoldsOn(need.Resource, need.Window); len(holds) > 0 {
 			reason = wanted + " is on hold for " + holds[0].Site + ", by " + holds[0].ID
 		}
+	case state.CauseOverLimit:
+		reason = explainLimit(r, id, need, incident)
 	case state.CauseOwnHold:
 		reason = "this site is cut off, so a choice inside its hold came before " + wanted
 	case state.CausePast:
@@ -248,6 +257,8 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 	default:
 		if reason = "the first search found nothing free"; len(need.Else) > 0 && need.Else[0].Kind != "" && !r.HasKind(need.Else[0].Kind) {
 			reason = fmt.Sprintf("the fleet has no unit of the kind %q in service", need.Else[0].Kind)
+		} else if incident == nil && LacksPlace([]Need{*need}) {
+			reason = "the incident is not registered, so the search has no place to measure from (register it, or give near)"
 		}
 	}
 	if res.Outcome == state.Rejected && len(need.Else) > 0 {

@@ -20,6 +20,10 @@ const (
 	tagNumber  = 7 // the text
 	tagSighted = 8 // the number
 
+	tagOverride   = 9  // the text
+	tagAtIncident = 10 // the byte 1
+	tagAttributes = 11 // the byte 1, and the state.Attributes
+
 	tagWishes     = ReplicaTagsFrom // one byte of flags
 	tagShown      = 129             // see appendShown
 	tagSecret     = 130             // the bytes
@@ -70,7 +74,8 @@ const (
 )
 
 var addedTags = [...]uint8{
-	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
+	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagOverride, tagAtIncident, tagAttributes,
+	tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
 	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagMade, tagRewrite, tagInFull, tagUnsettled,
 	tagPlaces, tagStepsShown, tagStepHints, tagKeeping, tagPending,
 }
@@ -129,6 +134,14 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 	case tagSighted:
 		if r.Sighted != 0 {
 			return binary.AppendUvarint(b, uint64(r.Sighted))
+		}
+	case tagOverride:
+		return append(b, r.Override...)
+	case tagAtIncident:
+		return appendUnlessZero(b, flagIf(r.AtIncident, 1))
+	case tagAttributes:
+		if r.Describes {
+			return append(append(b, 1), r.Resource.Attributes...)
 		}
 	case tagWishes:
 		return appendUnlessZero(b, flagIf(r.Keep, wishKeep)|flagIf(r.SkipHold, wishSkipHold)|flagIf(r.Urgent, wishUrgent)|flagIf(r.Pressing, wishPressing))
@@ -226,6 +239,8 @@ func (r *Request) readAttributes(level release.Level, also uint8) error {
 	}
 	if r.Attributes = string(others); level < PastLevel && r.namesManySlots() {
 		return errBody // an earlier release could read neither its result nor its columns
+	} else if level < AgencyLevel && r.hasAgencyStep() {
+		return errBody // as it is to an earlier release, since the fields of steps lie inside the plan's own
 	}
 	return nil
 }
@@ -267,6 +282,15 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 	case tagSighted:
 		r.Sighted = in.Uint32()
 		return in.Done() && r.Sighted != 0 && r.Op == Move
+	case tagOverride:
+		r.Override = value
+		return value != "" && r.Op.books()
+	case tagAtIncident:
+		r.AtIncident = true
+		return value == "\x01" && r.Op.books()
+	case tagAttributes:
+		r.Describes, r.Resource.Attributes = in.Byte() == 1, state.Attributes(in.Rest())
+		return r.Describes && r.Op == Put && r.Resource.Attributes.IsSound()
 	case tagWishes:
 		wishes := in.Count(wishAll)
 		if sound = wishes != 0 && in.Done() && (r.Op.books() || r.Op == Plan && wishes == wishKeep || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"emberline/internal/release"
@@ -26,6 +27,49 @@ var fieldLevels = [256]release.Level{
 	tagReplaces: 3, tagAnswerOf: 3, tagView: 3, tagOutdated: 3, tagStreams: 3, tagStepsShown: 3, tagStepHints: 3,
 	tagMade: 4, tagRewrite: 4, tagInFull: 4, tagUnsettled: 4,
 	tagKeeping: 4, tagPlaces: 4,
+	tagOverride: AgencyLevel, tagAtIncident: AgencyLevel, tagAttributes: AgencyLevel,
+}
+
+// AgencyLevel is the rules level of incidents, attributes, duty limits, told and a tracker's rights.
+const AgencyLevel release.Level = 5
+
+// AgencyField returns the path of a field for which a request needs AgencyLevel, or "". Below that level no replica accepts
+// such a request, since a replica of release 0.3.1 could not even pass on some of them.
+func (r *Request) AgencyField() string {
+	switch op := r.Op.String(); {
+	case r.By.Rights == state.Track:
+		return "Authorization"
+	case operations[r.Op].level == AgencyLevel:
+		return op
+	case r.Override != "":
+		return op + ".override"
+	case r.Describes:
+		return op + ".attributes"
+	case r.AtIncident:
+		return op + ".needs"
+	}
+	for i := range r.Needs {
+		for j := range r.Needs[i].Else {
+			if where := r.Needs[i].Else[j].Where; where != "" && conditionFor(where).reads&readsAttributes != 0 {
+				return fmt.Sprintf("%s.needs[%d].else[%d].where", r.Op, i, j)
+			}
+		}
+	}
+	for i := range r.Steps {
+		if field := r.Steps[i].AgencyField(); field != "" {
+			return r.StepField(i) + "." + field
+		}
+	}
+	return ""
+}
+
+func (r *Request) hasAgencyStep() bool {
+	for i := range r.Steps {
+		if r.Steps[i].Override != "" || r.Steps[i].AtIncident {
+			return true
+		}
+	}
+	return false
 }
 
 // levelUnknown is above every level that can be in force.

@@ -26,7 +26,10 @@ const (
 	Release
 	Plan
 
-	Seen Op = 16
+	Seen        Op = 16
+	Told        Op = 17
+	PutIncident Op = 18
+	PutLimit    Op = 19
 )
 
 // operations gives each Op its name in the HTTP API, its rules level and the least rights that it
@@ -51,6 +54,9 @@ var operations = [256]struct {
 	Release:      {"release", 3, state.Crew, releaseOp{}},
 	Plan:         {"plan", 3, state.Crew, planOp{}},
 	Seen:         {"seen", 2, state.Crew, seenOp{}},
+	Told:         {"told", AgencyLevel, state.Dispatcher, toldOp{}},
+	PutIncident:  {"put_incident", AgencyLevel, state.Dispatcher, putIncidentOp{}},
+	PutLimit:     {"put_limit", AgencyLevel, state.Admin, putLimitOp{}},
 }
 
 // An operation is all that this package knows of one Op.

@@ -43,7 +43,7 @@ func clientOf(id string) string {
 // mayFree reports whether a write could make a slot available.
 func mayFree(body string) bool {
 	op := OpOf(body)
-	return op != Book && op != Seen || diverts(split(body).attributes())
+	return op != Book && op != Seen && op != Told || diverts(split(body).attributes())
 }
 
 func diverts(attributes string) bool {
@@ -177,7 +177,8 @@ func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *state.Res
 // mayFree is false if a slot has nothing in it but bookings that the writes leave alone.
 func (p *passed) mayFree(r state.Reader, resource string, w state.Window) bool {
 	cause, claims := r.Obstacle(resource, w, ""), r.Claims(resource, w, claimsJudgedMax)
-	return cause != state.CauseNone && cause != state.CauseHeld || len(r.HoldsOn(resource, w)) > 0 || len(claims) == claimsJudgedMax ||
+	limited := len(r.LimitsOn(nil, resource)) > 0 // so a booking at any other time may be in the way
+	return cause != state.CauseNone && cause != state.CauseHeld || limited || len(r.HoldsOn(resource, w)) > 0 || len(claims) == claimsJudgedMax ||
 		slices.ContainsFunc(claims, func(c state.Claim) bool { return p.mayEnd(r, c.Booking) })
 }
 

@@ -125,13 +125,41 @@ func (n *Need) askedAt(view state.Reader) (at state.Point, left bool) {
 	return n.Place, true
 }
 
-// located returns needs with the places at which their request is to be filled. A place that the crew has named comes first.
-func located(view state.Reader, needs []Need) []Need {
+// LacksPlace reports whether some need has a search with neither a place nor a wanted resource. Its request must then have AtIncident.
+func LacksPlace(needs []Need) bool {
+	return slices.ContainsFunc(needs, func(n Need) bool {
+		return n.Resource == "" && slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() && f.Near == nil })
+	})
+}
+
+// incidentPlace returns where the incident is that a book or an amend leaves its booking with, or nil if that is not registered.
+func (r *Request) incidentPlace(view state.Reader) *state.Point {
+	if len(view.Incidents()) == 0 {
+		return nil
+	} else if r.Op == Book || r.Sets&IncidentPart != 0 {
+		return placeOf(view, r.Incident)
+	}
+	row, _ := view.Row(r.Booking)
+	return placeOf(view, row.Incident)
+}
+
+func placeOf(view state.Reader, incident string) *state.Point {
+	if i := view.Incident(incident); i != nil {
+		return &i.At
+	}
+	return nil
+}
+
+// located returns needs with the places at which their request is to be filled. A place that the crew has named comes first,
+// and then that of the incident, which may be nil.
+func located(view state.Reader, needs []Need, incident *state.Point) []Need {
 	needs = slices.Clone(needs)
 	for i := range needs {
 		n := &needs[i]
 		if j := slices.IndexFunc(n.Else, func(f Fallback) bool { return f.Near != nil }); j >= 0 {
 			n.Place = *n.Else[j].Near
+		} else if incident != nil {
+			n.Place = *incident
 		} else {
 			n.Place, _ = n.askedAt(view)
 		}

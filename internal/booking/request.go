@@ -14,7 +14,7 @@ type Fallback struct {
 
 	Kind    string
 	WithinM uint32       // inclusive
-	Near    *state.Point // nil: the need's Place
+	Near    *state.Point // nil: the place of the incident if that is registered, or else the need's Place
 	Tags    []string     // all must be present
 	Where   string       // a CEL condition on the candidate
 
@@ -34,7 +34,7 @@ func (f *Fallback) steps() int {
 }
 
 // A Need asks for one resource for one window. Resource may be empty if the first
-// fallback is a search with a place of its own.
+// fallback is a search with a place of its own, or with the incident's.
 type Need struct {
 	Resource string
 	state.Window
@@ -55,6 +55,12 @@ type Request struct {
 	Sets                 Parts            // Amend: those of the three that it gives
 	At                   state.Minute     // Release: zero for when it is accepted
 	Divert               []string         // Book: the bookings and holds that it may displace
+	Override             string           // Book, Amend: why no duty limit is to bind it
+	AtIncident           bool             // Book, Amend: a need may have no other place than the incident's; see LacksPlace
+	Describes            bool             // Put: it replaces the resource's attributes
+	Removes              bool             // PutIncident, PutLimit: only the name or the id counts
+	Registration         *state.Incident  // PutIncident
+	Limit                *state.Limit     // PutLimit
 	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
 	Sighted              uint32           // Move: when the unit was seen there, in seconds since 1970, or zero
 	Window               state.Window     // OutOfService
@@ -64,7 +70,7 @@ type Request struct {
 	Level                release.Level    // Upgrade
 	Before               state.Minute     // Archive
 	SpareHolds           bool             // Archive
-	Marks                []changes.Mark   // Seen
+	Marks                []changes.Mark   // Seen, Told
 	Conditions           []string         // Plan: that of each alternative, which may be empty
 	Steps                []Step           // Plan: those of all alternatives, in order
 	WriteNote            string           // any operation: about the write itself
@@ -95,6 +101,7 @@ type Request struct {
 	instead   *Request          // the step that has taken effect on the booking in its place; see speakers
 
 	siblings       []uint32 // for a step of a pending retry, the NameHash of each step's id
+	hasAgency      bool     // AgencyLevel is in force
 	placedInStream bool     // its stream and number act as one more line, as for an old write
 }
 

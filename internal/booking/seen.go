@@ -77,18 +77,24 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 	if counts {
 		res.Given = req.By.Credentials()
 	}
-	notices := state.Result{By: res.By}
+	recordMarks(r, w, req, res, counts, func(*changes.Mark) string { return res.By })
+}
+
+// recordMarks makes each mark an answer to its owner, if that has the name which is given for it. If the marks count, they replace what they name.
+func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *state.Result, counts bool, nameFor func(*changes.Mark) string) {
+	notices, tellings := state.Result{By: res.By}, state.Result{}
 	var rows []state.Row
+	var names []string
 	for i, m := range req.Marks {
-		again := func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
-		if m.Owner != state.NameHash(res.By) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
+		name, again := nameFor(&m), func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
+		if m.Owner != state.NameHash(name) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
 			continue
 		}
 		row, _ := r.Row(m.Booking)
-		n := r.Notice(m.Booking, res.By)
+		n := r.Notice(m.Booking, name)
 		hadLabels := slices.ContainsFunc(n.Answers, changes.IsOfLabels)
-		early := (len(n.Answers) == 0 || n.Kind == state.Early) && isYetToCome(r, m.Booking, res.By)
-		if m.Forgotten && len(m.Slots) == 0 && row.Owner == res.By && r.Season().Archives(row.Slots) {
+		early := (len(n.Answers) == 0 || n.Kind == state.Early) && isYetToCome(r, m.Booking, name)
+		if m.Forgotten && len(m.Slots) == 0 && row.Owner == name && r.Season().Archives(row.Slots) {
 			m.Slots = row.Slots
 		}
 		if !slices.Contains(req.Outdated, i) {
@@ -97,7 +103,7 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != state.No; counts {
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
-			if m.Labelled != 0 && row.Owner == res.By && len(row.Slots) > 0 && m.Labelled != row.LabelSum() {
+			if m.Labelled != 0 && row.Owner == name && len(row.Slots) > 0 && m.Labelled != row.LabelSum() {
 				word.Says = state.SaysRelabelled
 			}
 			changes.Record(&n, word, word.Position, r)
@@ -109,8 +115,10 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 			n.Cause, n.By = state.CauseConcurrent, "" // the edit is acknowledged, so something else is left
 		}
 		e := addNotice(&notices, w, n, &row, early)
-		if rows = append(rows, row); counts {
+		if rows, names = append(rows, row), append(names, name); counts {
 			e.Outages = m.Outages
+		} else if req.Op == Told {
+			addTelling(&tellings, &m)
 		}
 		if e.Notice.Kind == state.Unchanged { // the state has them, and a seen has no room
 			e.Notice.Crew, e.Notice.Incident = "", ""
@@ -119,21 +127,25 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 
 	// A row lets a replica show the notice ahead of the log, or after an archive. Those go that there is no room for.
 	room := state.ResultMax - len(notices.Encode()) - resultSlack
+	if req.Op == Told {
+		room -= len(tellings.Encode())
+	}
 	for i := range rows {
 		alone := state.Result{By: res.By}
-		restateRow(r, w, &alone, &rows[i])
+		restateRow(r, w, &alone, &rows[i], names[i])
 		if size := len(alone.Encode()) - len(res.By); rows[i].ID != "" && !rows[i].IsDisplaced() && size <= room {
-			restateRow(r, w, res, &rows[i])
+			restateRow(r, w, res, &rows[i], names[i])
 			room -= size
 		}
 		*res.Add(state.PutNotice) = notices.Effects[i]
 	}
+	res.Effects = append(res.Effects, tellings.Effects...)
 }
 
 // resultSlack is more than a result has besides its author's name and its effects.
 const resultSlack = 128
 
-func restateRow(r state.Reader, w *bayou.Write, res *state.Result, row *state.Row) {
+func restateRow(r state.Reader, w *bayou.Write, res *state.Result, row *state.Row, told string) {
 	res.Add(state.PutBooking).SetRow(row, w.ID, res.By)
-	restateNotice(r, res, row, res.By)
+	restateNotice(r, res, row, told)
 }

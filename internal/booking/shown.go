@@ -46,7 +46,7 @@ func (s *Shown) is(op Op, res *state.Result) bool {
 // mayStand reports whether a refusal with this cause can stand. One for time that is over may have had a wrong clock.
 func mayStand(c state.Cause) bool {
 	return c == state.CauseUnmet || c == state.CauseIDTaken ||
-		state.CauseNone < c && c <= state.CauseFilled && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
+		state.CauseNone < c && c <= state.CauseOverLimit && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -126,7 +126,7 @@ func (r *Request) couldPick(slots []state.Slot) bool {
 var needCauses = [256]bool{
 	state.CauseHeld: true, state.CauseOutOfService: true, state.CauseUnknownResource: true, state.CauseOwnNeed: true,
 	state.CauseNoneNearby: true, state.CauseTooCostly: true, state.CauseOnHold: true, state.CauseOwnHold: true,
-	state.CausePast: true,
+	state.CausePast: true, state.CauseOverLimit: true,
 }
 
 // appendShown appends the picks, and the cover if there is one. That is two bytes for most writes. A rejection has none.

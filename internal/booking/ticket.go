@@ -61,8 +61,8 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 		return ""
 	}
 	first, hash := *r, HashOf(body)
-	first.fixMoment()
-	first.editSteps(func(s *Step) { s.fixMoment() })
+	first.fixForTicket()
+	first.editSteps(func(s *Step) { s.fixForTicket() })
 	if h := r.holdOfShown(t); h != nil && r.Shown.Code == "" {
 		first.Shown.Code = codeOf(h.Secret, id, hash, first.terms())
 	}
@@ -80,8 +80,12 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	return Ticket(b)
 }
 
-// fixMoment makes a release that gives no time mean the same in a later copy.
-func (r *Request) fixMoment() { setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0) }
+// fixForTicket makes a release that gives no time mean the same in a later copy. It also words a duty limit as a clash, since a
+// replica of release 0.3.1 would take a ticket with that cause for a forgery, and refuse the retry.
+func (r *Request) fixForTicket() {
+	setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0)
+	setIf(&r.Shown.Cause, state.CauseHeld, r.Shown.Cause == state.CauseOverLimit)
+}
 
 // isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.
 func (r *Request) isTimed() bool {

@@ -66,8 +66,8 @@ func (r *Request) Validate() error {
 	if size := sentBytes(r.Encode()); size > r.sentMax() {
 		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, r.sentMax()),
 			"use fewer needs, fallbacks or resources, or shorter conditions and notes"}
-		if r.Op == Seen {
-			e.Field, e.Remedy = "seen.marks", "send the marks in several writes"
+		if len(r.Marks) > 0 {
+			e.Field, e.Remedy = r.Op.String()+".marks", "send the marks in several writes"
 		}
 		return e
 	}
@@ -96,8 +96,8 @@ func (r *Request) checkConditions() *FieldError {
 			if where == "" {
 				continue
 			}
-			if err := conditionFor(where).err; err != nil {
-				return &FieldError{fmt.Sprintf("%s.needs[%d].else[%d].where", r.Op, i, j), err.Error(), conditionRemedy}
+			if e := CheckWhere(where); e != nil {
+				return e.under("%s.needs[%d].else[%d]", r.Op, i, j)
 			}
 		}
 	}
@@ -168,7 +168,8 @@ func checkTarget(r *Request) *FieldError {
 	return checkID("if_version", r.IfVersion)
 }
 
-func checkNeeds(needs []Need) *FieldError {
+func checkNeeds(r *Request) *FieldError {
+	needs := r.Needs
 	if len(needs) == 0 {
 		return &FieldError{"needs", "is empty", "give at least one need"}
 	}
@@ -176,20 +177,20 @@ func checkNeeds(needs []Need) *FieldError {
 		return tooMany("needs", len(needs), NeedsMax)
 	}
 	for i := range needs {
-		if e := checkNeed(&needs[i]); e != nil {
+		if e := checkNeed(&needs[i], r.AtIncident && (r.Op == Amend || r.Incident != "")); e != nil {
 			return e.under("needs[%d]", i)
 		}
 	}
 	return nil
 }
 
-func checkNeed(n *Need) *FieldError {
+func checkNeed(n *Need, atIncident bool) *FieldError {
 	if n.Resource != "" {
 		if e := checkName("resource", n.Resource, NameMax); e != nil {
 			return e
 		}
-	} else if len(n.Else) == 0 || n.Else[0].Near == nil {
-		return &FieldError{"resource", "is missing", "name a resource, or begin else with kind, within_km and near"}
+	} else if len(n.Else) == 0 || n.Else[0].Near == nil && !(atIncident && n.Else[0].Searches()) {
+		return &FieldError{"resource", "is missing", "name a resource, or begin else with kind and within_km, and give near or an incident"}
 	}
 	if e := checkWindow(n.Window); e != nil {
 		return e
@@ -198,7 +199,7 @@ func checkNeed(n *Need) *FieldError {
 		return tooMany("else", len(n.Else), FallbacksMax)
 	}
 	for i := range n.Else {
-		if e := checkFallback(&n.Else[i], n.Resource != ""); e != nil {
+		if e := checkFallback(&n.Else[i], n.Resource != "", atIncident); e != nil {
 			return e.under("else[%d]", i)
 		}
 	}
@@ -215,14 +216,14 @@ func checkWindow(w state.Window) *FieldError {
 	return nil
 }
 
-func checkFallback(f *Fallback, hasWanted bool) *FieldError {
+func checkFallback(f *Fallback, hasWanted, atIncident bool) *FieldError {
 	switch {
 	case f.Shift < -ShiftMax || f.Shift > ShiftMax:
 		return &FieldError{"shift_minutes", "is more than a year", fmt.Sprintf("shift by at most %d minutes either way", ShiftMax)}
 	case f.Until != 0 && checkSteps(f) != nil:
 		return checkSteps(f)
 	case f.Searches():
-		return checkSearch(f, hasWanted)
+		return checkSearch(f, hasWanted || atIncident)
 	case f.WithinM != 0 || f.Near != nil || len(f.Tags) != 0 || f.Where != "":
 		return &FieldError{"kind", "is missing", "within_km, near, tags and where belong to a search: give its kind, or drop them"}
 	case f.Resource != "":
@@ -249,13 +250,13 @@ func checkSteps(f *Fallback) *FieldError {
 	return nil
 }
 
-func checkSearch(f *Fallback, hasWanted bool) *FieldError {
+func checkSearch(f *Fallback, hasPlace bool) *FieldError {
 	switch {
 	case f.Resource != "":
 		return &FieldError{"kind", "can't be combined with resource", "make them two fallbacks"}
 	case f.WithinM > WithinMaxM:
 		return &FieldError{"within_km", "is out of range", fmt.Sprintf("give a radius of up to %d km", WithinMaxM/1000)}
-	case f.Near == nil && !hasWanted:
+	case f.Near == nil && !hasPlace:
 		return &FieldError{"near", "is missing, and the need names no resource to measure from", "give its lat and lon"}
 	case f.Near != nil:
 		if e := checkPoint(*f.Near); e != nil {

@@ -52,6 +52,18 @@ func (c *calendar) add(w state.Window) {
 	*c = slices.Replace(*c, from, to, w)
 }
 
+// without returns the calendar less a window.
+func (c calendar) without(w state.Window) (rest calendar) {
+	for _, busy := range c {
+		for _, part := range [...]state.Window{{Start: busy.Start, End: min(busy.End, w.Start)}, {Start: max(busy.Start, w.End), End: busy.End}} {
+			if part.Start < part.End {
+				rest = append(rest, part)
+			}
+		}
+	}
+	return rest
+}
+
 // remove undoes the add of a window that was free.
 func (c *calendar) remove(w state.Window) {
 	from, to := c.overlapping(w)

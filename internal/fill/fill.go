@@ -7,6 +7,7 @@
 // The offers hold to this:
 //   - They are made in the order of the list of unfilled requests, and a later one never takes from an earlier.
 //   - No unit is offered twice for one minute, or for a minute in which the view has it booked, out of service or held for another site.
+//   - No unit is offered for time that would take it past a duty limit.
 //   - A request gets all its needs or none, unless the caller allows gaps.
 //   - A request that gets nothing leaves the stock as it was.
 //
@@ -32,9 +33,10 @@ type Terms struct {
 
 // An Offer is what one request could have.
 type Offer struct {
-	Parts []Part         // in the order of the needs, and empty if the request can't be filled
-	Gaps  []state.Window // for which it would have nothing
-	Keeps bool           // the unit that it wanted works most of some need, but not all
+	Parts  []Part         // in the order of the needs, and empty if the request can't be filled
+	Gaps   []state.Window // for which it would have nothing
+	Keeps  bool           // the unit that it wanted works most of some need, but not all
+	Divert *Diversion     // only without parts: what a dispatcher could do instead
 }
 
 // A Part is one unit for some time.
@@ -68,6 +70,9 @@ func (s *Stock) Offers(ctx context.Context) ([]Offer, error) {
 			}
 		}
 		offers[i] = d.Offer
+	}
+	if s.ranked {
+		s.suggestDiversions(offers)
 	}
 	return offers, nil
 }
@@ -108,9 +113,10 @@ func (d *draft) keepTheRest(q *query, later int, leaveGaps bool) bool {
 		return false
 	}
 	before, from, unfilled := len(d.Parts), q.Start, []state.Window(nil)
+	kept := true
 	keepUntil := func(end state.Minute) {
-		if from < end {
-			d.give(q, q.own, state.Window{Start: from, End: end})
+		if w := (state.Window{Start: from, End: end}); from < end {
+			kept = kept && q.own.isFree(w) && d.give(q, q.own, w)
 		}
 	}
 	for _, gap := range gaps {
@@ -119,7 +125,7 @@ func (d *draft) keepTheRest(q *query, later int, leaveGaps bool) bool {
 		}
 		from = gap.End
 	}
-	if keepUntil(q.End); len(unfilled) > 0 && !leaveGaps || len(d.Parts)+later > booking.NeedsMax {
+	if keepUntil(q.End); !kept || len(unfilled) > 0 && !leaveGaps || len(d.Parts)+later > booking.NeedsMax {
 		d.backTo(before)
 		return false
 	}
@@ -136,7 +142,9 @@ func (d *draft) give(q *query, u *unit, w state.Window) bool {
 	if q.condition == "" { // if the book were refused, a unit in front would replace the request's condition
 		part.Need.Resource = u.ID
 	}
-	u.busy.add(w)
+	if u.busy.add(w); len(u.limits) > 0 {
+		u.workload.add(w)
+	}
 	d.Parts, d.taken = append(d.Parts, part), append(d.taken, u)
 	return true
 }
@@ -145,6 +153,7 @@ func (d *draft) give(q *query, u *unit, w state.Window) bool {
 func (d *draft) backTo(parts int) {
 	for i, u := range d.taken[parts:] {
 		u.busy.remove(d.Parts[parts+i].Need.Window)
+		u.workload.remove(d.Parts[parts+i].Need.Window)
 		u.pool.forgetClash(u)
 	}
 	d.Parts, d.taken = slices.Clip(d.Parts[:parts]), d.taken[:parts]

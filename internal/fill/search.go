@@ -64,10 +64,11 @@ type query struct {
 	suits     []bool           // by the pool's tag lists
 	own       *unit            // the one that the need names, if that is still in service and within reach
 	heldFirst bool
+	now       state.Minute
 }
 
 func (s *Stock) queryFor(n *need) *query {
-	q := &query{need: n, from: n.search.Near.Vector(), reach: state.Reach(n.search.WithinM), fallback: n.search, condition: n.search.Where}
+	q := &query{need: n, now: s.terms.Now, from: n.search.Near.Vector(), reach: state.Reach(n.search.WithinM), fallback: n.search, condition: n.search.Where}
 	d := s.demandFor(n.search.Tags, q.condition != "")
 	q.suits, q.heldFirst = d.suitsIn(n.pool), s.terms.CutOff && n.pool.covered
 	q.fallback.Tags, q.fallback.Where = d.tags, cmp.Or(q.condition, d.where)
@@ -113,7 +114,7 @@ func (q *query) nearest(w state.Window, onlyCovered bool) (best *unit) {
 			}
 			if clash, clashes := u.busy.clash(w); clashes {
 				g.clash = clash
-			} else if q.condition == "" || booking.Admits(q.condition, &u.Resource, distance) {
+			} else if u.allows(u.workload, w) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {
 				best, least, band = u, distance, latitudesWithin(distance.Metres())
 			}
 		}

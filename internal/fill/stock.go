@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -11,12 +12,14 @@ import (
 
 // A Stock is some requests, and the calendars of the units that might fill them. It shares nothing with a view.
 type Stock struct {
-	terms    Terms
-	requests [][]need
-	pools    map[string]*pool // by the key of a kind
-	units    map[string]*unit
-	demands  map[string]*demand // by the wanted tags
-	tags     []string           // every spelling that the pools have
+	terms     Terms
+	requests  [][]need
+	standings []uint8          // of their incidents
+	ranked    bool             // some of those have a priority
+	pools     map[string]*pool // by the key of a kind
+	units     map[string]*unit
+	demands   map[string]*demand // by the wanted tags
+	tags      []string           // every spelling that the pools have
 }
 
 // A need is what is still to come of one of a request's needs.
@@ -33,6 +36,10 @@ type unit struct {
 	position state.Vector
 	busy     calendar
 	covered  []state.Window // by the site's own holds
+	limits   []*state.Limit
+	workload calendar // its bookings and offers, if it has limits
+	claims   []claim  // only if the stock is ranked
+	closed   calendar // likewise: what no divert can free
 	pool     *pool
 	index    int // in the pool
 }
@@ -50,7 +57,12 @@ func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
 	terms.Now = max(terms.Now, view.Season().Before)
 	s := &Stock{terms: terms, requests: make([][]need, len(requests)), pools: map[string]*pool{}, units: map[string]*unit{}, demands: map[string]*demand{}}
 	for i, u := range requests {
+		incident := view.Incident(u.Incident)
+		s.standings, s.ranked = append(s.standings, incident.Standing()), s.ranked || incident.Standing() < state.PriorityMax
 		for _, n := range booking.NeedsOf(&u.Want) {
+			if n.Resource == "" && n.Else[0].Near == nil && incident != nil {
+				n.Else[0].Near = new(incident.At)
+			}
 			if n.Start = max(n.Start, terms.Now); n.Start < n.End {
 				view.Spend(workPerNeed)
 				s.requests[i] = append(s.requests[i], s.takeNeed(view, n))
@@ -106,22 +118,31 @@ func (s *Stock) takeUnit(view state.Reader, r state.Resource) {
 	if p == nil || int64(r.At.Lat) < p.south || int64(r.At.Lat) > p.north {
 		return
 	}
-	u := &unit{Resource: r, pool: p}
+	u := &unit{Resource: r, pool: p, limits: view.LimitsOn(nil, r.ID)}
 	for _, c := range view.Claims(r.ID, p.span, math.MaxInt) {
-		u.busy = append(u.busy, c.Window)
+		if u.busy = append(u.busy, c.Window); s.ranked {
+			row, _ := view.Row(c.Booking)
+			u.claims = append(u.claims, claim{c, view.Incident(row.Incident).Standing()})
+		}
+	}
+	if len(u.limits) > 0 {
+		reach := state.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *state.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
+		u.workload = calendar(state.WorkloadOf(view.Booked(nil, r.ID, reach, "", nil), reach))
 	}
 	for _, w := range view.ServiceWindows(r.ID) {
 		u.busy.add(w.Window)
+		u.closed.add(w.Window)
 	}
 	for _, h := range view.HoldsOn(r.ID, p.span) {
 		if h.Site == s.terms.Site {
 			u.covered = append(u.covered, h.Window)
 		} else if h.Binds() {
 			u.busy.add(h.Window)
+			u.closed.add(h.Window)
 		}
 	}
 	p.units, s.units[r.ID] = append(p.units, u), u
-	view.Spend(workPerUnit + workPerClaim*len(u.busy))
+	view.Spend(workPerUnit + workPerClaim*(len(u.busy)+len(u.workload)+2*len(u.claims)))
 }
 
 // arrange does the part of taking stock that needs no view.
@@ -143,7 +164,18 @@ func (s *Stock) arrange() {
 
 func (u *unit) isFree(w state.Window) bool {
 	_, clashes := u.busy.clash(w)
-	return !clashes
+	return !clashes && u.allows(u.workload, w)
+}
+
+// allows reports whether the unit's duty limits let it add a window to a workload that has no part of it.
+func (u *unit) allows(load calendar, w state.Window) bool {
+	for _, l := range u.limits {
+		near := append(append(make([]state.Window, 0, 16), state.Workload(load).Around(w, l.Per)...), w)
+		if most, _ := state.WorkloadOf(near, state.Window{End: state.MinuteMax}).Peak(w, l.Per); most > l.Most {
+			return false
+		}
+	}
+	return true
 }
 
 func (u *unit) isCovered(w state.Window) bool {

@@ -35,7 +35,7 @@ const (
 	FolderMin = 6
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
-	LevelMax Level = 4 + nextStep
+	LevelMax Level = 5 + nextStep
 	// PeerLevelMin is the least that a peer must know. Release 0.3.0 speaks link version 3 too, and differs in this.
 	PeerLevelMin Level = 4
 	// LevelMin is the lowest at which this build decides writes. A cluster that was at a lower one is at this from its first start.

@@ -4,12 +4,34 @@ import (
 	"errors"
 	"fmt"
 
+	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
 // level returns the rules level in force, as far as this replica has applied the log.
 func (db *database) level() release.Level { return db.rules.Level(db.log.Tables()) }
+
+// A LevelError refuses a write that needs a rules level which is not in force, as far as the replica has heard.
+type LevelError struct {
+	Index          int    // in the batch
+	Field          string // that needs it
+	Needs, InForce release.Level
+}
+
+func (e *LevelError) Error() string {
+	return fmt.Sprintf("%s needs rules level %d, and level %d is in force; an administrator raises it with `emberline upgrade`", e.Field, e.Needs, e.InForce)
+}
+
+func (sv *Service) checkLevel(c *WriteCall) error {
+	level := sv.db.level()
+	for i := 0; level < booking.AgencyLevel && i < len(c.Writes); i++ {
+		if field := c.Writes[i].Request.AgencyField(); field != "" {
+			return &LevelError{Index: i, Field: field, Needs: booking.AgencyLevel, InForce: level}
+		}
+	}
+	return nil
+}
 
 // upgradeNeeded says what keeps this release from doing its part, or returns "".
 //

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -268,7 +269,7 @@ func (sv *Service) butForMissed(s *session.Session) *session.Session {
 
 // admit accepts a call's writes, or refuses them all.
 func (sv *Service) admit(c *WriteCall) (err error) {
-	if err := sv.checkOwners(c); err != nil {
+	if err := cmp.Or(sv.checkLevel(c), sv.checkOwners(c)); err != nil {
 		return err
 	}
 	if c.stale = false; c.StaleOK && sv.start.ready {

@@ -7,15 +7,35 @@ import (
 	"fmt"
 )
 
-// Rights says what a caller may do. Each level includes those below it.
-type Rights uint8
+// Rights says what a caller may do.
+type Rights int8
 
-// The levels of rights, in rising order. The rules treat anything lower as Crew.
+// The levels of rights, in rising order. Each includes those below it. The rules treat zero as Crew.
 const (
 	Crew Rights = iota + 1
 	Dispatcher
 	Admin
 )
+
+// The narrow rights are for programs. They sort below Crew, so that a check which doesn't know them refuses them.
+const (
+	Track  Rights = -1 - iota // may read, and move units
+	Backup                    // may read, and take backups
+	Read
+)
+
+// Allows reports whether these rights include others.
+func (r Rights) Allows(needed Rights) bool {
+	switch needed {
+	case Read, r:
+		return true
+	case Track:
+		return r >= Dispatcher
+	case Backup:
+		return r >= Admin
+	}
+	return r >= needed
+}
 
 func (r Rights) String() string {
 	switch r {
@@ -25,8 +45,14 @@ func (r Rights) String() string {
 		return "dispatcher"
 	case Admin:
 		return "admin"
+	case Track:
+		return "track"
+	case Backup:
+		return "backup"
+	case Read:
+		return "read"
 	}
-	return fmt.Sprintf("rights(%d)", uint8(r))
+	return fmt.Sprintf("rights(%d)", r)
 }
 
 // A KeyID is a short name for a replica's key or for a token: the start of a SHA-256. It
@@ -92,7 +118,7 @@ func (in *RowReader) Author(a *Author) {
 	}
 	var fixed [fixedBytes]byte
 	copy(fixed[:], text)
-	in.Require(len(text) <= fixedBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
+	in.Require(len(text) <= fixedBytes && text[len(text)-1] != 0 && Track <= Rights(text[0]) && Rights(text[0]) <= Admin) // the other narrow rights make no write
 	a.Rights, a.Issued = Rights(fixed[0]), binary.LittleEndian.Uint32(fixed[1:])
 	key := func(n int) KeyID { return KeyID(fixed[5+8*n:]) }
 	a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer = key(0), key(1), key(2), key(3)

@@ -22,7 +22,8 @@ type Change struct {
 	By           string // who caused it, if that is known
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
 	Tentative    bool
-	Past         bool // all its slots have ended: the new, the old, and any others that its owner may count on
+	Past         bool     // all its slots have ended: the new, the old, and any others that its owner may count on
+	Told         *Telling // nil unless a dispatcher has told the owner of this very change
 
 	// If FilledBy is set the change is listed as Refilled, and also stands for the Joined ones. The other fields are its own.
 	FilledBy *Booking
@@ -65,9 +66,16 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		list.Sum += (content ^ content>>32) * (2*uint64(c.key) + 1)
 	}
 	add := func(c finding, kind ChangeKind, span Window) {
-		rank := uint64(span.Start)
+		if f.Untold && v.telling(c) != nil {
+			note(c, 1<<40)
+			return
+		}
+		rank, past := uint64(span.Start), uint64(1)<<32
+		if f.ByPriority {
+			rank, past = rank|uint64(v.Incident(v.names.owners.labels(c.owner).Incident).Standing())<<32, past<<8
+		}
 		if c.past = span.End <= now; c.past {
-			rank, list.Past = rank|1<<32, list.Past+1
+			rank, list.Past = rank|past, list.Past+1
 		}
 		if list.Counts[kind]++; limit > 0 {
 			short.add(rank, c)
@@ -231,7 +239,7 @@ func (v *view) spell(found finding) Change {
 	n := v.notice(k, labels.Owner)
 	c := Change{
 		Booking: v.names.ids.id(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
-		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head,
+		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head, Told: v.telling(found),
 	}
 	var out outage
 	if status, now := v.standingFor(k, labels.Owner); status != 0 {

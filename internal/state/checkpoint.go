@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 141
+const checkpointVersion = 151
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -116,6 +116,7 @@ func (t *tape) state(s *Tables) {
 	}
 	t.windows(s)
 	t.holds(s)
+	t.entries(s)
 	t.long(&s.sum) // last, since loading those adds to it
 }
 

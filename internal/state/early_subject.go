@@ -82,8 +82,8 @@ func (c *change) subject() uint32 {
 			return sum(PutResource, e.Resource.ID)
 		case PutHold:
 			return sum(PutHold, e.Hold.ID)
-		case SwitchHold:
-			return sum(SwitchHold, e.Of)
+		case SwitchHold, PutLimit, PutIncident:
+			return sum(e.Kind, e.entryKey())
 		case AddRevocation:
 			return sumOf(Revoked{Revocation: e.Revocation, By: c.By, Note: e.Note})
 		}

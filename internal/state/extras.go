@@ -10,7 +10,7 @@ const (
 	acknowledged                  // see outage.go
 	reaches                       // see reach.go
 	requests                      // see requests.go
-	sightings                     // see sighting.go
+	reports                       // of a resource (sighting.go) or of a booking (told.go)
 	needs                         // see request_row.go
 	lostParts                     // see lost_part.go
 	extraKinds

@@ -39,7 +39,7 @@ const (
 	ofSlot                     // the claims on a resource during the window
 	ofFreed                    // the same, where a claim has gone
 	ofPlace                    // a resource as it was last put, with its position
-	ofService                  // whether it is in service, which every look at its claims rests on
+	ofService                  // whether it is in service, and its kind and tags, which every look at its claims rests on
 )
 
 // An area is where a search has found nothing free but the candidates that it has yielded.
@@ -128,7 +128,7 @@ func (ts *Touches) service(n resourceNumber) {
 // effect counts any effect as a change to everything, unless its rows are known to be told apart.
 func (ts *Touches) effect(kind EffectKind) {
 	switch kind {
-	case PutBooking, PutNotice, PutWant, PutRequest, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
+	case PutBooking, PutNotice, PutTelling, PutWant, PutRequest, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
 	default:
 		ts.all()
 	}
@@ -155,7 +155,7 @@ func (ts *Touches) put(f *fleet, m *member) {
 	}
 	if n, ok := f.numbers.find(m.ID); !ok {
 		ts.all()
-	} else if ts.place(n); m.InService != f.members[n].InService {
+	} else if ts.place(n); m.InService != f.members[n].InService || m.kindKey != f.members[n].kindKey || m.tags != f.members[n].tags {
 		ts.service(n)
 	}
 }

@@ -263,7 +263,7 @@ func SameSlots(a, b []Slot) bool {
 
 // OnNotices reports whether an effect of this kind changes only what is known of owners and of the order of their edits.
 func (k EffectKind) OnNotices() bool {
-	return k == PutNotice || k == PutWant || k == PutRequest || k == Order || k == AddFence || putOldNotices <= k && k <= recall
+	return k == PutNotice || k == PutTelling || k == PutWant || k == PutRequest || k == Order || k == AddFence || putOldNotices <= k && k <= recall
 }
 
 // Differs reports whether an answer makes a change of a booking that has a status and these slots. Another's has neither.

@@ -67,7 +67,7 @@ type Parts uint8
 // ByPlan is no part. In an Order it says that the write is a step, and has the CLIENT and the counter of its id up to the last dot.
 const ByPlan Parts = 1 << 7
 
-// A Target names a row: a booking, a resource or a hold.
+// A Target names a row: a booking, a resource, a hold, an incident or a limit.
 type Target struct {
 	Table Table
 	ID    string
@@ -80,12 +80,14 @@ const (
 	BookingTable Table = iota
 	ResourceTable
 	HoldTable
+	IncidentTable // by IncidentKey
+	LimitTable
 )
 
 // spelling returns the id under which a row's order is kept. No write can have that of a resource or a hold.
 func (t Target) spelling() string { return orderPrefixes[t.Table] + t.ID }
 
-var orderPrefixes = [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}
+var orderPrefixes = [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/", IncidentTable: "incident/", LimitTable: "limit/"}
 
 // Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
 // One without parts only gives its lines to a PutWant.
@@ -100,6 +102,10 @@ func (c *change) orderTarget() (Target, bool) {
 		return Target{ResourceTable, e.Resource.ID}, true
 	case PutHold:
 		return Target{HoldTable, e.Hold.ID}, true
+	case PutIncident:
+		return Target{IncidentTable, e.entryKey()}, true
+	case PutLimit:
+		return Target{LimitTable, e.Of}, true
 	}
 	return Target{}, false
 }

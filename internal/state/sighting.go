@@ -11,12 +11,12 @@ func (r *Result) SetSighted(at uint32) {
 
 // Sighted implements Reader.
 func (v *view) Sighted(resource string) uint32 {
-	in := ReadRow(v.rows.extra(sightings, v.keyOf(Target{ResourceTable, resource}.spelling())))
+	in := ReadRow(v.rows.extra(reports, v.keyOf(Target{ResourceTable, resource}.spelling())))
 	return in.Uint32()
 }
 
 func (v *view) noteSighting(c *change, resource string) {
 	if at := c.attribute(tagSighted); at != "" {
-		v.rows.setExtra(sightings, v.names.ids.intern(Target{ResourceTable, resource}.spelling()), []byte(at))
+		v.rows.setExtra(reports, v.names.ids.intern(Target{ResourceTable, resource}.spelling()), []byte(at))
 	}
 }

@@ -64,7 +64,7 @@ func (o *Overlay) Snapshot() Reader {
 	s.board, s.extras, s.passed = maps.Clone(o.board), maps.Clone(o.extras), maps.Clone(o.passed)
 	s.unshown, s.turnedAway, s.undecided = maps.Clone(o.unshown), maps.Clone(o.turnedAway), maps.Clone(o.undecided)
 	s.holds, s.windows, s.forecast = o.holds.cloneOver(&t.holds), o.windows.cloneOver(&t.windows), o.forecast.clone()
-	s.sum, s.indexed = o.sum, o.indexed
+	s.sum, s.indexed, s.register = o.sum, o.indexed, o.register
 	// An undo takes the last revocation or resource out in place, so a fork of those would not do.
 	for _, r := range o.revoked.All()[len(t.revoked.All()):] {
 		s.revoked.Add(r)

@@ -66,7 +66,7 @@ func (t *Tables) Fork() *Tables {
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
 	fork.wants, fork.edits = t.wants.fork(), t.edits.fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
-	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
+	fork.season, fork.forgotten, fork.former, fork.register = t.season, t.forgotten, slices.Clip(t.former), t.register
 	return fork
 }
 

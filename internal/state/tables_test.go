@@ -65,7 +65,7 @@ func TestRowsOfLevelTwoDoNotChange(t *testing.T) {
 		{Kind: MakeBooking, Slots: []Slot{{"T", Window{60, 90}, 2}}, Crew: "E", Note: "n"},
 		{Kind: SetSlots, Booking: "b", Slots: []Slot{{"T", Window{1, 2}, 0}}},
 		{Kind: CancelBooking, Booking: "b", IfOwn: true},
-		{Kind: PutResource, Resource: Resource{"T", "k", Point{1, -1}, []string{"t"}, true}},
+		{Kind: PutResource, Resource: Resource{"T", "k", Point{1, -1}, []string{"t"}, true, ""}},
 		{Kind: AddRevocation, Revocation: Revocation{Name: "x", Before: 5}, Note: "n"},
 		{Kind: AddFence, Fence: Fence{Target{ResourceTable, "T"}, []Position{{7, 300}}}},
 	}}

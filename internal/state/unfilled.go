@@ -17,6 +17,7 @@ type Unfilled struct {
 	Labels
 	Want      // its Booking is that book
 	Tentative bool
+	Priority  uint8 // of its incident
 }
 
 // An UnfilledFilter selects requests. What is empty matches any.
@@ -54,7 +55,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 	s := v.searchUnfilled(f, now)
 	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
 	var listed Cursor                  // the place of the last want on the page
-	for w := range s.inOrder(after) {
+	for w := range s.byPriority(after) {
 		first, known := described[w.item.request]
 		if !known {
 			s.spend(1 + fold.Work(s.names.owners.labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book)))
@@ -64,7 +65,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 			first = s.describing(w.item.request)
 			described[w.item.request] = first
 		}
-		if first == nil || first.book != w.item.book || first.rank() != w.Rank {
+		if first == nil || first.book != w.item.book || first.rank() != w.item.rank {
 			continue
 		}
 		described[w.item.request] = nil
@@ -77,7 +78,50 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 	return page, nil
 }
 
-// inOrder yields the candidates after a cursor, in the order of the list.
+// priorityShift is where a cursor has the priority of its request's incident, above the want's own rank.
+const priorityShift = 40
+
+// byPriority yields the candidates after a cursor in the order of the list: the urgent ones and then the others, each by the
+// priority of their incidents. The index knows no priorities, since those change. So this goes through it once for each that is in use.
+func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]] {
+	var used [PriorityMax + 1]bool // by Incident.Standing
+	for _, i := range s.register.incidents {
+		used[i.Standing()] = true
+	}
+	began := new(Incident{Priority: uint8(after.Rank >> priorityShift)}).Standing()
+	if after == (Cursor{}) {
+		began = 0
+	}
+	after.Rank %= 1 << priorityShift
+	if used[PriorityMax] = true; !slices.Contains(used[:PriorityMax], true) && began%PriorityMax == 0 {
+		return s.inOrder(after)
+	}
+	standings := map[owner]uint8{}
+	return func(yield func(ranked[*wantSummary]) bool) {
+		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
+			for standing := began; standing <= PriorityMax; standing, after = standing+1, (Cursor{}) {
+				if !used[standing] {
+					continue
+				}
+				for w := range s.inOrder(Cursor{max(after.Rank, half), after.Tie}) {
+					if w.Rank >= half+routine {
+						break
+					}
+					has, known := standings[w.item.owner]
+					if !known {
+						has = s.view.Incident(s.names.owners.labels(w.item.owner).Incident).Standing()
+						standings[w.item.owner] = has
+					}
+					if w.Rank |= uint64(standing+1) % (PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// inOrder yields the candidates after a cursor, in the order of their ranks.
 func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 	return func(yield func(ranked[*wantSummary]) bool) {
 		var tied []ranked[*wantSummary]
@@ -208,7 +252,7 @@ func (s *unfilledSearch) selects(o owner) bool {
 	} else if s.owners[o] == 0 {
 		has := func(kind labelKind, key string) bool { return key == "" || s.names.owners.key(o, kind) == key }
 		s.owners[o] = -1
-		if has(byOwner, s.Owner) && has(byCrew, s.Crew) && has(byIncident, s.Incident) {
+		if has(byOwner, s.Owner) && has(byCrew, s.Crew) && has(byIncident, s.Labels.Incident) {
 			s.owners[o] = 1
 		}
 	}
@@ -286,7 +330,11 @@ func (s *unfilledSearch) describing(request uint64) *openRow {
 func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
 	number := strings.Clone(s.numberOf(q.book))
 	rival, filled := s.rival(&Row{Labels: q.Labels, Request: number}, true)
-	return &Unfilled{number, q.Labels, q.Want, q.setter != "" || rival != noKey}, filled
+	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.setter != "" || rival != noKey}
+	if i := s.view.Incident(q.Labels.Incident); i != nil {
+		u.Priority = i.Priority
+	}
+	return u, filled
 }
 
 // openWants returns the needs of all requests that reach into open time, filled or not. Every replica gives the same order.

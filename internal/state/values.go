@@ -69,4 +69,6 @@ type Resource struct {
 	At        Point
 	Tags      []string
 	InService bool
+
+	Attributes Attributes // no part of its row
 }

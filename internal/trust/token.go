@@ -30,8 +30,11 @@ var seedEncoding = base64.RawURLEncoding.Strict()
 // Rights says what a caller may do. The booking rules judge most of that.
 type Rights = state.Rights
 
-// The levels of rights, in rising order.
+// The narrow rights, and the levels of rights in rising order.
 const (
+	Read       = state.Read
+	Backup     = state.Backup
+	Track      = state.Track
 	Crew       = state.Crew
 	Dispatcher = state.Dispatcher
 	Admin      = state.Admin
@@ -39,12 +42,12 @@ const (
 
 // ParseRights is the inverse of Rights.String.
 func ParseRights(word string) (Rights, error) {
-	for r := Crew; r <= Admin; r++ {
-		if r.String() == word {
+	for r := Read; r <= Admin; r++ {
+		if r != 0 && r.String() == word {
 			return r, nil
 		}
 	}
-	return 0, fmt.Errorf("unknown rights %q: use crew, dispatcher or admin", word)
+	return 0, fmt.Errorf("unknown rights %q: use crew, dispatcher, admin, read, backup or track", word)
 }
 
 // A Caller is the bearer of a valid token.

@@ -38,7 +38,7 @@ func (m *model) spellAuthor(a authorKey) authorKey {
 	return authorKey{
 		Author: state.Author{
 			Name:   m.label(a.Name),
-			Rights: small(m, a.Rights, state.Admin),
+			Rights: state.Rights(small(m, uint8(a.Rights), uint8(state.Admin))),
 			Token:  m.credential(a.Token),
 			Issued: uint32(m.number(m.rare(), uint64(a.Issued))),
 			Via:    m.credential(a.Via),

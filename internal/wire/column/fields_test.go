@@ -52,14 +52,14 @@ func variants(v reflect.Value, path string, visit func(path string)) {
 	visit(path)
 }
 
-const kindsTried = 32 // of operation and of effect; more than there are
+const kindsTried = 48 // of operation and of effect; more than there are
 
 func TestNoFieldOfARequestIsDropped(t *testing.T) {
 	window := state.Window{Start: 600, End: 660}
 	for op := range booking.Op(kindsTried) {
 		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []state.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
 			r := booking.Request{
-				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Copy: booking.Copy{Shown: shown},
+				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Registration: new(state.Incident), Limit: new(state.Limit), Copy: booking.Copy{Shown: shown},
 				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
 			}
 			try := func(name string, r booking.Request) {

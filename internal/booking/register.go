@@ -1,0 +1,138 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// This file has the operations on incidents and duty limits. place.go and duty.go have what those mean for a booking.
+
+// LimitWindowMax is the longest window of a duty limit, in minutes.
+const LimitWindowMax = 31 * 24 * 60
+
+// A putIncidentOp registers an incident, replaces it or removes it.
+type putIncidentOp struct{}
+
+func (r *Request) incidentRow() string {
+	if r.Removes {
+		return ""
+	}
+	return r.Registration.Row()
+}
+
+func (putIncidentOp) append(b []byte, r *Request) []byte {
+	return append(state.AppendText(b, r.Registration.Name), r.incidentRow()...)
+}
+
+func (putIncidentOp) read(in reader, r *Request) bool {
+	name := in.Text()
+	if r.Removes = in.Done(); r.Removes {
+		r.Registration = &state.Incident{Name: name}
+	} else {
+		r.Registration = state.ReadIncident(name, in.Rest())
+	}
+	return r.Registration != nil
+}
+
+func (putIncidentOp) check(r *Request) *FieldError {
+	i := r.Registration
+	if e := checkName("name", i.Name, LabelMax); e != nil {
+		return e
+	} else if strings.TrimSpace(i.Name) == "" || state.IncidentKey(i.Name) == "" {
+		return &FieldError{"name", "is blank", "give the incident's name, such as Cedar"}
+	} else if i.Priority > state.PriorityMax {
+		return &FieldError{"priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", state.PriorityMax)}
+	}
+	return checkPoint(i.At)
+}
+
+func (putIncidentOp) couldGive(r *Request, e *state.Effect) bool {
+	return e.Kind == state.PutIncident && e.Of == r.Registration.Name && e.Note == r.incidentRow()
+}
+
+func (putIncidentOp) target(r *Request) state.Target {
+	return state.Target{Table: state.IncidentTable, ID: state.IncidentKey(r.Registration.Name)}
+}
+
+func (putIncidentOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+	full := len(r.Incidents()) >= state.IncidentsMax && r.Incident(req.Registration.Name) == nil
+	putEntry(r, w, req, res, state.Effect{Kind: state.PutIncident, Of: req.Registration.Name, Note: req.incidentRow()}, full)
+	return len(r.Incidents()) / entriesPerWork
+}
+
+// entriesPerWork is how many rows of the register are copied in one unit of work.
+const entriesPerWork = 64
+
+func putEntry(r state.Reader, w *bayou.Write, req *Request, res *state.Result, e state.Effect, full bool) {
+	const wholeRow = 1
+	switch {
+	case superseded(r, w, req) != 0:
+		res.Cause = state.CauseSuperseded
+	case full && !req.Removes:
+		res.Cause = state.CauseTooMany
+	default:
+		*res.Add(e.Kind), res.Outcome = e, state.Applied
+		addOrder(w, req, res, wholeRow)
+	}
+}
+
+// A putLimitOp sets a duty limit, replaces it or removes it. The bookings that there are stay as they are.
+type putLimitOp struct{}
+
+func (r *Request) limitRow() string {
+	if r.Removes {
+		return ""
+	}
+	return r.Limit.Row()
+}
+
+func (putLimitOp) append(b []byte, r *Request) []byte {
+	return append(state.AppendText(b, r.Limit.ID), r.limitRow()...)
+}
+
+func (putLimitOp) read(in reader, r *Request) bool {
+	id := in.Text()
+	if r.Removes = in.Done(); r.Removes {
+		r.Limit = &state.Limit{ID: id}
+	} else {
+		r.Limit = state.ReadLimit(id, in.Rest())
+	}
+	return r.Limit != nil
+}
+
+func (putLimitOp) check(r *Request) *FieldError {
+	l := r.Limit
+	switch e := checkID("id", l.ID); {
+	case e != nil || r.Removes:
+		return e
+	case l.Kind == "" && l.Tag == "":
+		return &FieldError{"kind", "is missing", "give the kind or the tag of the units that the limit is for"}
+	case l.Kind != "" && l.Tag != "":
+		return &FieldError{"tag", "can't be combined with kind", "make them two limits"}
+	case l.Per == 0 || l.Per > LimitWindowMax:
+		return &FieldError{"in_hours", "is missing or out of range", fmt.Sprintf("give the length of the window, up to %d hours", LimitWindowMax/60)}
+	case l.Most == 0 || l.Most >= l.Per:
+		return &FieldError{"hours", "is missing or out of range", "give more than none, and fewer than in_hours"}
+	case l.Kind != "":
+		return checkName("kind", l.Kind, NameMax)
+	}
+	return checkName("tag", l.Tag, TagMax)
+}
+
+func (putLimitOp) couldGive(r *Request, e *state.Effect) bool {
+	return e.Kind == state.PutLimit && e.Of == r.Limit.ID && e.Note == r.limitRow()
+}
+
+func (putLimitOp) target(r *Request) state.Target {
+	return state.Target{Table: state.LimitTable, ID: r.Limit.ID}
+}
+
+func (putLimitOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+	full := len(r.Limits()) >= state.LimitsMax && !slices.ContainsFunc(r.Limits(), func(l *state.Limit) bool { return l.ID == req.Limit.ID })
+	putEntry(r, w, req, res, state.Effect{Kind: state.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, full)
+	return 0
+}

@@ -1,0 +1,181 @@
+// Package warn finds what a dispatcher should know of bookings that stand all the same: an incident that is not
+// registered, two slots that are too far apart to travel between, and time beyond a duty limit.
+//
+// A warning is worked out from a view when somebody asks. Nothing is stored, and no result depends on one. So it comes
+// and goes with its cause, as when an incident is registered after its bookings were made.
+package warn
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// A Kind is what a warning is about.
+type Kind string
+
+// The kinds of warning.
+const (
+	UnknownIncident Kind = "unknown_incident"
+	TooFar          Kind = "too_far"
+	OverLimit       Kind = "over_limit"
+)
+
+// A Warning has those of its fields that suit its kind.
+type Warning struct {
+	Kind     Kind
+	Text     string // a sentence for people
+	Resource string
+	Bookings []string
+	// Window is the time between the two slots, or the limit's window in which the excess is largest.
+	state.Window
+	Limit   string       // its id
+	Excess  state.Minute // beyond the limit, or that the journey lacks
+	Metres  uint32       // between the two incidents
+	Nearest []string     // the registered names that are most alike
+}
+
+// A unit is taken to travel in a straight line, at the speed that its attribute gives or else at the default.
+const (
+	SpeedAttribute  = "speed_kmh"
+	speedDefaultKMH = 100
+	// journeyMax is the longest gap between two slots that is looked at, in minutes.
+	journeyMax = 3 * 24 * 60
+)
+
+// workPerClaim is what it takes to find the incident of one, in the units of a state.Meter.
+const workPerClaim = 6
+
+// OfBooking returns the warnings about one booking, unless it has ended.
+func OfBooking(view state.Reader, id string) (warnings []Warning) {
+	if len(view.Incidents())+len(view.Limits()) == 0 {
+		return nil
+	}
+	row, _ := view.Row(id)
+	if row.Status != state.StatusActive {
+		return nil
+	}
+	if w := OfIncident(view, row.Incident); w != nil {
+		w.Bookings = []string{id}
+		warnings = append(warnings, *w)
+	}
+	for _, s := range row.Slots {
+		unit, _, _ := view.Resource(s.Resource)
+		for _, w := range ofUnit(view, &unit, s.Window) {
+			same := func(o Warning) bool { return o.Text == w.Text }
+			if slices.Contains(w.Bookings, id) && !slices.ContainsFunc(warnings, same) {
+				warnings = append(warnings, w)
+			}
+		}
+	}
+	return warnings
+}
+
+// All returns the warnings about the calendars of all units during a window, by start.
+func All(view state.Reader, during state.Window) (warnings []Warning) {
+	const unitsAtOnce = 256
+	for after := ""; len(view.Incidents())+len(view.Limits()) > 0; {
+		units := view.Resources(after, unitsAtOnce)
+		if len(units) == 0 {
+			break
+		}
+		for i := range units {
+			view.Spend(1)
+			warnings = append(warnings, ofUnit(view, &units[i], during)...)
+		}
+		after = units[len(units)-1].ID
+	}
+	slices.SortStableFunc(warnings, func(a, b Warning) int { return cmp.Compare(a.Start, b.Start) })
+	return warnings
+}
+
+func ofUnit(view state.Reader, unit *state.Resource, during state.Window) []Warning {
+	return append(journeys(view, unit, during), excesses(view, unit.ID, during)...)
+}
+
+// journeys looks at each two slots of a unit that follow each other, if either overlaps a window.
+func journeys(view state.Reader, unit *state.Resource, during state.Window) (warnings []Warning) {
+	if len(view.Incidents()) < 2 {
+		return nil
+	}
+	speed, ok := booking.NumberIn(unit.Attributes.Get(SpeedAttribute))
+	if !ok || speed < 1 {
+		speed = speedDefaultKMH
+	}
+	var last state.Claim
+	var from *state.Incident
+	for _, c := range view.Claims(unit.ID, state.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
+		view.Spend(workPerClaim)
+		row, _ := view.Row(c.Booking)
+		to := view.Incident(row.Incident)
+		if from != nil && to != nil && from != to && (last.Overlaps(during) || c.Overlaps(during)) {
+			metres := from.At.Vector().DistanceTo(to.At.Vector()).Metres()
+			if takes, has := state.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
+				warnings = append(warnings, Warning{
+					Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: state.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
+					Text: fmt.Sprintf("%s has %s hours from %s to travel %d km from %s to %s, which takes %s hours at %g km/h.",
+						unit.ID, has.Hours(), moment(last.End), (metres+500)/1000, from.Name, to.Name, takes.Hours(), speed),
+				})
+			}
+		}
+		last, from = c, to
+	}
+	return warnings
+}
+
+// excesses gives one warning for each limit and each run of slots that pass it, of those that overlap a window.
+func excesses(view state.Reader, unit string, during state.Window) (warnings []Warning) {
+	for _, l := range view.LimitsOn(nil, unit) {
+		reach := state.DutyReach(during, l.Per, view.Season().Before)
+		load := state.WorkloadOf(view.Booked(nil, unit, reach, "", nil), reach)
+		var worst []Warning
+		for _, stretch := range load {
+			if stretch = (state.Window{Start: max(stretch.Start, during.Start), End: min(stretch.End, during.End)}); stretch.Start >= stretch.End {
+				continue
+			}
+			near := load.Around(stretch, l.Per)
+			view.Spend(1 + len(near)/4)
+			most, in := near.Peak(stretch, l.Per)
+			if most <= l.Most {
+				continue
+			}
+			w := Warning{Kind: OverLimit, Resource: unit, Window: in, Limit: l.ID, Excess: most - l.Most}
+			if n := len(worst); n == 0 || !worst[n-1].Overlaps(in) {
+				worst = append(worst, w)
+			} else if w.Excess > worst[n-1].Excess {
+				worst[n-1] = w
+			}
+		}
+		for _, w := range worst {
+			for _, c := range view.Claims(unit, w.Window, math.MaxInt) {
+				if view.Spend(workPerClaim); !slices.Contains(w.Bookings, c.Booking) {
+					w.Bookings = append(w.Bookings, c.Booking)
+				}
+			}
+			w.Text = fmt.Sprintf("%s is booked for %s hours in the %s from %s, which is %s more than the duty limit %s allows.",
+				unit, (l.Most + w.Excess).Hours(), l.Per.Hours(), moment(w.Start), w.Excess.Hours(), l)
+			warnings = append(warnings, w)
+		}
+	}
+	return warnings
+}
+
+func moment(m state.Minute) string { return m.Time().Format(time.RFC3339) }
+
+// OfIncident warns of a label that names no registered incident. An agency that registers none gets no such warning.
+func OfIncident(view state.Reader, name string) *Warning {
+	if strings.TrimSpace(name) == "" || len(view.Incidents()) == 0 || view.Incident(name) != nil {
+		return nil
+	}
+	w := &Warning{Kind: UnknownIncident, Text: fmt.Sprintf("The incident %q is not registered.", name), Nearest: nearestNames(view.Incidents(), name)}
+	if len(w.Nearest) > 0 {
+		w.Text += " Did you mean " + strings.Join(w.Nearest, " or ") + "?"
+	}
+	return w
+}
