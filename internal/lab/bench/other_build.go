@@ -16,7 +16,7 @@ func (h *harness) hasOtherRules(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	status, err := h.voters()[0].api.Status(ctx)
-	return release.Level(status.Level) != release.LevelMax, err
+	return status.Level < 4 || release.Level(status.Level) > release.LevelMax, err
 }
 
 // unjoined lets today's client talk to a build that has no route for joining session tokens.

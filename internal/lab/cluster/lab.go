@@ -18,7 +18,6 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/ports"
 	"emberline/internal/peer"
-	"emberline/internal/release"
 	"emberline/internal/trust"
 )
 
@@ -64,7 +63,7 @@ func startLab(ctx context.Context, spec Spec) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := trust.NewAuthorityAt(cmp.Or(spec.Level, release.LevelMax))
+	authority, err := trust.NewAuthorityAt(cmp.Or(spec.Level, levelOf(spec.Binary)))
 	if err != nil {
 		return nil, err
 	}

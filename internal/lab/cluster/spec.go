@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 
+	"emberline/client"
 	"emberline/internal/lab/link"
 	"emberline/internal/release"
 )
@@ -29,7 +31,7 @@ type Spec struct {
 	Link    string        // the camps' profile; empty: geo
 	KeepLog int           // 0: the replicas' default
 	Flags   []string      // added to every replica's serve command
-	Level   release.Level // at which the cluster is founded; 0: the highest of this build
+	Level   release.Level // at which the cluster is founded; 0: the highest that both this build and Binary know
 
 	// Packets gives each site a network namespace in place of a proxy; see link.Network.AddHost.
 	Packets bool
@@ -76,6 +78,15 @@ func (s Spec) profile(kind link.Kind) (link.Profile, error) {
 		return link.Named(link.OfOffices(s.Link))
 	}
 	return link.Named(s.Link)
+}
+
+// levelOf returns the highest rules level that both this build and a program know. One that doesn't say is taken for this build.
+func levelOf(binary string) release.Level {
+	build := client.Build{LevelMax: uint8(release.LevelMax)}
+	if told, err := exec.Command(binary, "version", "--json").Output(); err == nil {
+		_ = json.Unmarshal(told, &build)
+	}
+	return min(release.Level(build.LevelMax), release.LevelMax)
 }
 
 func findBinary(given string) (string, error) {

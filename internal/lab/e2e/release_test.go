@@ -12,6 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/long"
+	"emberline/internal/release"
 )
 
 // buildCommit returns the program of a commit in this repository. It skips the test in a shallow clone or
@@ -149,7 +150,7 @@ func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
 	})
 
 	office.run("upgrade", "--yes")
-	laptop.await("at level 4", func(s client.Status) bool { return s.Level == 4 })
+	laptop.await("at the highest level", func(s client.Status) bool { return s.Level == uint8(release.LevelMax) })
 	laptop.commits(cancelOf("use:2", "use:1")) // which has an effect that only that level knows
 	expectAgreement(all, writes)
 }
