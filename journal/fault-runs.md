@@ -490,3 +490,14 @@ No final result changed, nothing committed twice, and all nine replicas ended wi
 - **P6, eight times.** A camp's replica didn't answer a write within the client's limit. Load may explain that, but we have not shown it.
 - **P7.** Nothing committed in the second half of the run. By then the voters had over a million waiting writes, and by their statuses a start took longer than the time between two faults, so we infer that they never all ran at once. Commits resumed unaided when the faults ended. The camps, with 2.3 million waiting writes, served one old commit for over seven minutes.
 - **P9, once.** An amend was answered `pending`, and rejected as `not_arrived`. We didn't find its book in the final log. A laptop listed no change for that booking, which [we have since put down to the judge](three-alarms.md#tortures-missed-change).
+
+## Runs of 0.4.0
+
+### The eleventh run of 30 minutes stood still too
+
+The same command at 1d14214d had 16 cores of a busy machine. It committed nothing after its fifth minute, and we stopped it after nineteen, unjudged.
+
+A voter had again been removed to be replaced, and the primary was killed before the successor had its vote. The two voters that were left both had to run, but each was killed about every 10 s, and took 3 to 8 s from its start to its first link. So they were hardly ever linked.
+The wait then fed itself. The load went on, each voter saved every write, and a start grew longer with them. With 1.5 million waiting, one voter alone took 6.6 s to read those before it listened, and 2 s more until it could link. The profile of that is flat: two scans of the store, unpacking, page faults and the collector.
+
+No rule is at fault, since a majority was seldom running. But **the time from a voter's start to its vote grows with its waiting writes,** and that is what turns a stall of seconds into one without end under this load.
