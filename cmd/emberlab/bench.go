@@ -14,6 +14,7 @@ import (
 type benchCmd struct {
 	Settle  settleCmd  `cmd:"" help:"Time the return of a camp that was cut off for 36 hours."`
 	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
+	Trucks  trucksCmd  `cmd:"" help:"Have lone replicas write at once, lose the primary, go dark, and all return together."`
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
 	Voters  votersCmd  `cmd:"" help:"Time a mass return at the voters, with stand-ins for the camps."`
 	Sites   sitesCmd   `cmd:"" help:"Link thousands of stand-ins for trucks, kill a voter, and have all return from the dark."`
@@ -43,6 +44,13 @@ type surgeCmd struct{ bench.SurgeOptions }
 func (c *surgeCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Surge(ctx, c.SurgeOptions))
+}
+
+type trucksCmd struct{ bench.TrucksOptions }
+
+func (c *trucksCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Trucks(ctx, c.TrucksOptions))
 }
 
 type ceilingCmd struct{ bench.CeilingOptions }

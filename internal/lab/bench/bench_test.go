@@ -88,6 +88,16 @@ func TestSmoke(t *testing.T) {
 		return Options{Size: "smoke", Seed: 1, Binary: binary, Dir: t.TempDir(), Progress: t.Output()}
 	}
 
+	t.Run("trucks", func(t *testing.T) {
+		t.Parallel()
+		opts := TrucksOptions{Options: smoke(t), Duration: 8 * time.Second, Dark: 4000}
+		opts.Trucks = 5
+		report, err := Trucks(t.Context(), opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report, "truck_final_p99_ms", "finals_again_s", "idle_mb_per_day", "own_results_s", "settle_s", "offices_floor_s", "checked_commits")
+	})
 	t.Run("settle", func(t *testing.T) {
 		t.Parallel()
 		report, err := Settle(t.Context(), SettleOptions{Options: smoke(t)})

@@ -37,10 +37,10 @@ func (h *harness) startLab(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	h.say("starting %d voters and %d camps of %d in %s", h.size.voters, h.size.camps, 1+h.size.laptops, dir)
+	h.say("starting %d voters, %d camps of %d and %d trucks in %s", h.size.voters, h.size.camps, 1+h.size.laptops, h.size.trucks, dir)
 	lab, err := h.up(ctx, cluster.Spec{
 		Dir: dir, Binary: h.opts.Binary, Link: h.opts.Link, KeepLog: h.size.keepLog,
-		Voters: h.size.voters, Offices: h.opts.Offices, Camps: h.size.camps, Laptops: h.size.laptops,
+		Voters: h.size.voters, Offices: h.opts.Offices, Camps: h.size.camps, Laptops: h.size.laptops, Trucks: h.size.trucks,
 		Packets: h.opts.Packets, CampCongestion: h.opts.CampCongestion,
 	})
 	h.stopLab = func(failed bool) (err error) {

@@ -40,7 +40,7 @@ type harness struct {
 	dialer  dialer
 
 	replicas  []*replica
-	camps     []string
+	camps     []string // and trucks
 	world     *traffic.World
 	elapsed   int // the writes of the phases that are over; see traffic.Client.Elapsed
 	ledger    ledger
@@ -178,6 +178,8 @@ func (h *harness) running() []*replica {
 }
 
 func (h *harness) voters() []*replica { return filter(h.running(), (*replica).office) }
+
+func (h *harness) trucks() []*replica { return filter(h.running(), (*replica).Lone) }
 
 func (h *harness) at(sites ...string) []*replica {
 	return filter(h.running(), func(r *replica) bool { return slices.Contains(sites, r.Site) })

@@ -15,7 +15,8 @@ import (
 const (
 	sendersPerReplica = 4
 	// officeShare is the part of all writes that is made at the offices.
-	officeShare   = 0.15
+	officeShare, officeShareBesideTrucks = 0.15, 0.25
+
 	resendPercent = 1
 	homesMax      = 3
 	attemptsMax   = 2 * homesMax
@@ -32,6 +33,10 @@ type sender struct {
 }
 
 func (h *harness) makeSenders() {
+	officeShare := officeShare
+	if len(h.trucks()) > 0 {
+		officeShare = officeShareBesideTrucks
+	}
 	for _, r := range h.replicas {
 		camp, neighbours, share := traffic.Office, h.voters(), officeShare
 		if !r.office() {

@@ -50,6 +50,7 @@ type absenceRun struct {
 	variant       SettleOptions
 	overstay      time.Duration // how much longer the link stays down, once the others write
 	missed        int
+	returningRate int                        // in place of the usual
 	backlog       int                        // of all camps together
 	away          []string                   // the camps that are cut off
 	returners     []*CampReport              // those camps, in the same order
@@ -106,10 +107,8 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
-		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.awaitStandDown, s.join, s.conclude, s.recordEnd} {
-			if err := step(ctx); err != nil {
-				return nil, err
-			}
+		if err := inTurn(ctx, s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.awaitStandDown, s.join, s.conclude, s.recordEnd); err != nil {
+			return nil, err
 		}
 		return &s.report, nil
 	})
@@ -129,7 +128,7 @@ func (s *absenceRun) cutOff(ctx context.Context) (err error) {
 	if s.position, err = s.converge(ctx, s.replicas); err != nil {
 		return err
 	}
-	s.say("cutting off %v at commit %d", s.away, s.position)
+	s.say("cutting off %s to %s at commit %d", s.away[0], s.away[returning-1], s.position)
 	return each(s.away, s.lab.Cut)
 }
 

@@ -43,6 +43,8 @@ type SurgeReport struct {
 	IdleBytesPerS     float64 `json:"idle_bytes_per_s"`
 	QuietS            float64 `json:"quiet_s"`
 	FailoverS         float64 `json:"failover_s"`
+	// FinalsAgainS is from the fault until every truck has the final result of a booking that it took just after.
+	FinalsAgainS float64 `json:"finals_again_s,omitzero"`
 }
 
 // A Period describes a part of a surge.
@@ -90,13 +92,9 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 		if len(h.camps) == 0 {
 			return nil, errors.New("the cluster lists no camp")
 		}
-		s := &surgeRun{harness: h, office: opts.Office, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, size.surge)}
-		s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
-		s.report = SurgeReport{About: h.about("surge"), Rate: size.rate, DurationS: seconds(s.duration), Fault: s.fault}
-		for _, step := range []func(context.Context) error{s.surge, s.revive, s.idle} {
-			if err := step(ctx); err != nil {
-				return nil, err
-			}
+		s := newSurge(h, opts)
+		if err := inTurn(ctx, s.surge, s.revive, s.idle); err != nil {
+			return nil, err
 		}
 		audit, err := h.check(ctx)
 		if err != nil {
@@ -105,6 +103,13 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 		s.report.Checked = audit.Checked
 		return &s.report, nil
 	})
+}
+
+func newSurge(h *harness, opts SurgeOptions) *surgeRun {
+	s := &surgeRun{harness: h, office: opts.Office, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, h.size.surge)}
+	s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
+	s.report = SurgeReport{About: h.about("surge"), Rate: h.size.rate, DurationS: seconds(s.duration), Fault: s.fault}
+	return s
 }
 
 func (s *surgeRun) surge(ctx context.Context) error {
@@ -131,9 +136,10 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	}
 	struck := s.now()
 	recovered := min(struck+aftermath, end)
-	if err := errors.Join(s.strike(ctx, recovered), s.runUntil(ctx, end), load.finish()); err != nil {
+	if err := errors.Join(s.strike(ctx, recovered), s.probeTrucks(ctx, struck), s.runUntil(ctx, end), load.finish()); err != nil {
 		return err
 	}
+	s.elapsed = load.elapsed
 	profiler.halt()
 	quiet, err := s.monitor.quiet(ctx, load.lastDue)
 	if err := errors.Join(err, s.monitor.stop(), s.phones.close(ctx)); err != nil {

@@ -33,6 +33,16 @@ func each[T any](items []T, do func(T) error) error {
 	return group.Wait()
 }
 
+// inTurn runs the steps of a scenario, up to the first that fails.
+func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func sleep(ctx context.Context, d time.Duration) error {
 	if d > 0 {
 		select {
