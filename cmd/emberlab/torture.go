@@ -17,7 +17,7 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
 	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
 	Rate     uint          `default:"1000" help:"Writes a second, in all."`
-	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about three minutes."`
+	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about three minutes and need camps."`
 	Backlog  uint          `default:"20000" help:"Bookings with which a camp returns to a fully booked fleet, in a drill. Another drill has a twentieth as many costly ones."`
 	Fenced   bool          `help:"Destroy a disk only once a new write of its replica has committed, so that few losses are excused."`
 	shapeFlags
@@ -42,7 +42,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 }
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
-	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Fenced: c.Fenced, Next: c.Next, Log: slog.Default()}
+	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills && c.Camps > 0, Backlog: int(c.Backlog), Fenced: c.Fenced, Next: c.Next, Log: slog.Default()}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)

@@ -48,7 +48,7 @@ var faults = []fault{
 	{name: "wipe in camp", choose: some(1, "camp", "laptop"), do: (*attack).wipe, onDisk: true},
 	{name: "restore in camp", choose: some(1, "camp", "laptop"), do: (*attack).restore, onDisk: true},
 	{name: "clone laptop", choose: some(2, "laptop"), do: (*attack).clone, onDisk: true},
-	{name: "move laptop", choose: some(1, "laptop"), do: (*attack).move},
+	{name: "move laptop", choose: laptopOfACamp, do: (*attack).move},
 	{name: "cut camp", choose: some(1, "camp"), do: (*attack).cut, onSite: true},
 	{name: "cut camp for long", choose: some(1, "camp"), do: (*attack).cutForLong, onSite: true},
 	{name: "cut one way", choose: some(1, "voter", "camp"), do: (*attack).cutOneWay, onSite: true},
@@ -100,6 +100,10 @@ func some(n int, roles ...string) func(*attack) []cluster.Replica {
 	}
 }
 
+func laptopOfACamp(a *attack) []cluster.Replica {
+	return slices.DeleteFunc(some(1, "laptop")(a), cluster.Replica.Lone)
+}
+
 // begin starts f in the background, if its targets can be had.
 func (a *attack) begin(f fault) bool {
 	a.targets = f.choose(a)
@@ -127,7 +131,7 @@ func (a *attack) begin(f fault) bool {
 			return false
 		}
 	}
-	a.log.Info(f.name, "targets", names, "commit", a.lookout.highest())
+	a.log.Info(f.name, "targets", names[:min(len(names), 8)], "of", len(names), "commit", a.lookout.highest())
 	a.record(history.Remark, names[0], f.name)
 	a.running.Go(func() {
 		f.do(a)

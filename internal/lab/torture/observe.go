@@ -37,7 +37,11 @@ func (o *lookout) watch(ctx context.Context, l *line, replicas []cluster.Replica
 	for i, r := range replicas {
 		pollers.Go(func() {
 			c := caller{line: l, number: -1 - i}
-			for sleep(stop, pollEvery) {
+			every := pollEvery
+			if r.Lone() {
+				every = pollTrucksEvery
+			}
+			for sleep(stop, every) {
 				status := history.Status{Silent: true}
 				if op := c.do(ctx, r, &history.Op{Kind: history.ReadStatus}, url.Values{}); op.Status != nil {
 					status = *op.Status

@@ -74,17 +74,30 @@ func (v *vandal) run(ctx context.Context, stop <-chan struct{}) (map[string]int,
 	}
 	rng := rand.New(rand.NewPCG(v.seed, 0))
 	counts := map[string]int{}
+	var counting sync.Mutex
+	count := func(fault string) {
+		counting.Lock()
+		defer counting.Unlock()
+		counts[fault]++
+	}
+	cards := faults
+	for i, r := range v.lab.Replicas() {
+		if r.Lone() {
+			cards = slices.Concat(faults, fleetFaults)
+			v.running.Go(func() { v.drive(ctx, stop, r, rand.New(rand.NewPCG(v.seed, uint64(i))), count) })
+		}
+	}
 	var deck []fault
 	for number := 0; sleep(stop, between(rng, gapMin, gapMax)); number++ {
 		a := &attack{vandal: v, ctx: ctx, stop: stop, number: number, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
 		i := slices.IndexFunc(deck, a.begin)
 		if i < 0 {
-			deck = slices.Clone(faults)
+			deck = slices.Clone(cards)
 			a.rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 			i = slices.IndexFunc(deck, a.begin)
 		}
 		if i >= 0 {
-			counts[deck[i].name]++
+			count(deck[i].name)
 			deck = slices.Delete(deck, i, i+1)
 		}
 	}
