@@ -293,7 +293,8 @@ type Status struct {
 
 	Cluster  string  `json:"cluster"`
 	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
-	Sites    []Site  `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
+	Sites    []Site  `json:"sites,omitempty" doc:"At a voter: the other camps and offices, by name."`
+	Lone     *Lone   `json:"lone,omitzero" doc:"At a voter that knows of lone replicas. They are in neither sites nor links, and /v1/replicas lists them."`
 	Voters   []Voter `json:"voters,omitempty" doc:"The commit group, as far as it is known here."`
 	Outlives string  `json:"outlives,omitzero" doc:"At a voter that has a primary: in words, the losses after which commits would go on with nobody's help."`
 
@@ -318,6 +319,15 @@ type Site struct {
 	SilentS float64 `json:"silent_s" doc:"Since the last contact."`
 	Lag     uint64  `json:"lag" doc:"Commits made since the highest that it reported."`
 	Backlog int     `json:"backlog" doc:"Its tentative writes at the last contact."`
+}
+
+// Lone sums up the replicas that are each a site by themselves, but for those that are retired or revoked.
+type Lone struct {
+	Count       int      `json:"count"`
+	Linked      int      `json:"linked" doc:"Those with a link to this voter."`
+	Silent      int      `json:"silent" doc:"Those of which no voter has had word for 20 s."`
+	FirstSilent []string `json:"first_silent,omitempty" doc:"Up to five of those, by name."`
+	Backlog     int      `json:"backlog" doc:"The tentative writes of all, each at its last contact."`
 }
 
 // A Link is a live connection to a peer.

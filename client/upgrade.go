@@ -28,6 +28,8 @@ type Replica struct {
 	Name      string  `json:"name"`
 	Site      string  `json:"site"`
 	Role      string  `json:"role"`
+	Lone      bool    `json:"lone,omitzero" doc:"It is a site by itself. Its role is laptop."`
+	Retired   bool    `json:"retired,omitzero" doc:"It has said that the voters have all its writes, and that it will not run again."`
 	Version   string  `json:"version" doc:"The name of its release. Empty if there is no word of it; the numbers are then 0, but for silent_s."`
 	LevelMax  uint8   `json:"level_max" doc:"The highest rules level that it supports."`
 	Commit    uint64  `json:"commit"`
@@ -40,6 +42,7 @@ type Replica struct {
 // Replicas lists machines by name.
 type Replicas struct {
 	Replicas []Replica `json:"replicas"`
+	LeftOut  int       `json:"left_out,omitzero" doc:"Lone replicas beyond the limit that was asked for."`
 }
 
 // An UpgradePlan says what raising the rules level would do.
@@ -51,9 +54,15 @@ type UpgradePlan struct {
 }
 
 // Replicas returns every replica that the answering one has heard of. Ask a voter.
-func (c *Client) Replicas(ctx context.Context) (Replicas, error) {
-	return call[Replicas](ctx, c, newRequest(http.MethodGet, "/v1/replicas", nil))
+func (c *Client) Replicas(ctx context.Context, opts ...Option) (Replicas, error) {
+	return call[Replicas](ctx, c, newRequest(http.MethodGet, "/v1/replicas", opts))
 }
+
+// NamedLike narrows Replicas to those with some text in their name or site.
+func NamedLike(text string) Option { return func(r *request) { r.query.Set("find", text) } }
+
+// LoneAtMost has Replicas list only so many lone replicas, and first those that need looking after.
+func LoneAtMost(n int) Option { return func(r *request) { r.query.Set("lone_limit", strconv.Itoa(n)) } }
 
 // PlanUpgrade changes nothing. Level 0 means the highest that the answering voter supports.
 func (c *Client) PlanUpgrade(ctx context.Context, level uint8) (UpgradePlan, error) {

@@ -30,6 +30,7 @@ type simCmd struct {
 	Thief     bool   `help:"Put one laptop in the hands of a thief who lies."`
 	Rebuild   bool   `help:"Restore voters on new machines, and then bring the old ones back."`
 	Offices   bool   `help:"Put the voters in two offices, and lose, cut off and restore whole offices."`
+	Trucks    bool   `help:"Have lone replicas in place of camps. That rules out --offices and --holds."`
 	Holds     bool   `help:"Give the camps holds, and cut one off for long enough to rely on them."`
 	Owners    bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
 	Seasons   bool   `help:"Archive a few times in the middle of the faults."`
@@ -46,7 +47,7 @@ type simCmd struct {
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Receipts: c.Receipts, NoFloods: c.NoFloods, Mixed: c.Mixed, Plans: c.Plans, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Trucks: c.Trucks, Receipts: c.Receipts, NoFloods: c.NoFloods, Mixed: c.Mixed, Plans: c.Plans, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return traceSeed(c.From, opts)

@@ -5,22 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
+	"sync"
 	"time"
 
-	"emberline/client"
 	"emberline/internal/enrol"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
 
 type inviteCmd struct {
-	Name    string        `arg:"" help:"The new replica's name, which no running replica may have. A laptop's becomes NAME@SITE."`
-	Role    string        `default:"laptop" enum:"laptop,camp,voter" help:"laptop, camp or voter. The last two can be invited only where the cluster's authority is kept."`
+	Names   []string      `arg:"" optional:"" name:"name" help:"The new replica's name, which no running replica may have. A laptop's becomes NAME@SITE. Lone replicas may be several, or a pattern such as t{001..600}."`
+	Role    string        `default:"laptop" enum:"laptop,lone,camp,voter" help:"laptop, lone, camp or voter. A lone replica is a site by itself, as on a truck with its own dish. All but laptops can be invited only where the cluster's authority is kept."`
+	From    string        `env:"-" placeholder:"FILE" help:"With --role lone, take the names from this CSV file or list, or from standard input for -."`
 	Site    string        `help:"The camp or office that it will be in. Default: this replica's."`
 	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless."`
 	Count   int           `default:"1" env:"-" help:"Enrol this many laptops with the one code. They are named NAME-1, NAME-2 and so on, leaving out names that are in use."`
-	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h."`
+	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h, or 720h for a lone replica."`
 
 	peerAddress `group:"This replica's settings:"`
 	Identity    string   `type:"path" placeholder:"DIR" group:"This replica's settings:" help:"Its keys. Default: identity in the home."`
@@ -33,6 +33,20 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	if err != nil {
 		return err
 	}
+	roster, err := node.KeptRoster(c.Identity, id)
+	if err != nil {
+		return err
+	}
+	known := sync.OnceValue(func() knownFleet { return c.askFleet(ctx, h) })
+	inviter := &enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
+	inviter.Live = func(name string) bool { return known().live[name] } // if the replica can't be asked, it will judge the code when it is used
+	if c.Role == roleLone {
+		return c.inviteLone(inviter, known)
+	}
+	if len(c.Names) != 1 || c.From != "" {
+		return exitError{exitInvalid, errors.New("give one name; only --role lone takes several, or --from")}
+	}
+	name := c.Names[0]
 	if c.Site == "" {
 		return exitError{exitInvalid, errors.New("give --site, the camp or office that the new replica will be in")}
 	}
@@ -40,42 +54,26 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 		return exitError{exitInvalid, errors.New("--count must be at least 1")}
 	}
 	if c.Role == trust.Laptop {
-		c.Name = trust.NameAt(c.Name, c.Site)
+		name = trust.NameAt(name, c.Site)
 	}
-	roster, err := node.KeptRoster(c.Identity, id)
-	if err != nil {
-		return err
+	if known().lone[c.Site] {
+		return exitError{exitInvalid, fmt.Errorf("%s is a lone replica, and so a site by itself; let phones and laptops use its API, or choose another --site", c.Site)}
 	}
-	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
-	inviter.Live = func(name string) bool { return c.isLive(ctx, h, name) }
 	addr := c.advertised(c.Join)
-	offer := enrol.Offer{Subject: trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, Replaces: c.Replace, Count: c.Count}
+	offer := enrol.Offer{Subject: trust.Subject{Name: name, Role: c.Role, Site: c.Site}, Replaces: c.Replace, Count: c.Count}
 	code, err := inviter.Invite(offer, addr, c.Expires)
 	if err != nil {
 		return err
 	}
-	whom := fmt.Sprintf("%s %s in %s, once,", c.Role, c.Name, c.Site)
+	whom := fmt.Sprintf("%s %s in %s, once,", c.Role, name, c.Site)
 	if c.Count > 1 {
 		whom = fmt.Sprintf("%d laptops in %s, numbered as they come,", c.Count, c.Site)
 	}
 	fmt.Fprintf(os.Stderr, "This enrols %s within %v. This replica must be serving at %s.\n", whom, c.Expires, addr)
-	if _, taken := roster.Named(c.Name); taken {
-		fmt.Fprintf(os.Stderr, "It gets no place in the commit group until `emberline voters remove %s` has taken the present one out.\n", c.Name)
+	if _, taken := roster.Named(name); taken {
+		fmt.Fprintf(os.Stderr, "It gets no place in the commit group until `emberline voters remove %s` has taken the present one out.\n", name)
 	}
 	fmt.Fprintln(os.Stderr, "On the new machine, run `emberline join` with:")
 	_, err = fmt.Println(code.Text())
 	return err
-}
-
-// isLive asks the running replica. If that can't be asked, it will judge the code when it is used.
-func (c *inviteCmd) isLive(ctx context.Context, h home, name string) bool {
-	const patience = 2 * time.Second
-	d, err := (&clientFlags{URL: c.URL}).open(h)
-	if err != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	keys, _ := d.Keys(ctx)
-	return slices.ContainsFunc(keys, func(k client.Key) bool { return k.Name == name && !k.Revoked })
 }

@@ -31,7 +31,11 @@ func (c *joinCmd) Run(ctx context.Context, h home) error {
 	if err := c.furnish(h, id, terms); err != nil {
 		return fmt.Errorf("%w; the code is used up, so ask for another", err)
 	}
-	fmt.Printf("Joined cluster %s as %s %s, with key %s, in %s.\n", id.Cluster, id.Role, id.Name, id.KeyID(), h)
+	role := id.Role
+	if trust.Lone(id.Name) == (trust.Subject{Name: id.Name, Role: id.Role, Site: terms.Site}) {
+		role = "lone replica"
+	}
+	fmt.Printf("Joined cluster %s as %s %s, with key %s, in %s.\n", id.Cluster, role, id.Name, id.KeyID(), h)
 	if id.Role == trust.Voter {
 		fmt.Println("Once started, it catches up as a learner. It votes when that makes the number of voters odd: see `emberline voters`.")
 	}

@@ -16,6 +16,7 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/peer"
 	"emberline/internal/trust"
+	"emberline/internal/wire"
 )
 
 // replicaFlags are those of every command that runs a replica.
@@ -123,6 +124,10 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 	inviter.Live = func(name string) bool {
 		n := running()
 		return n != nil && n.Knows(name)
+	}
+	inviter.Full = func() bool {
+		n := running()
+		return n != nil && n.Members() >= wire.MembersMax
 	}
 	inviter.Revoked = func(key trust.KeyID) bool {
 		n := running()

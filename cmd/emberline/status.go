@@ -46,9 +46,16 @@ func statusRows(s client.Status) [][]string {
 		}
 		voters = append(voters, v.Name)
 	}
+	self := fmt.Sprintf("%s, a %s at %s", s.Replica, s.Role, s.Site)
+	if (trust.Subject{Name: s.Replica, Role: s.Role, Site: s.Site}).IsLone() {
+		self = s.Replica + ", a lone replica"
+	}
+	if s.Lone != nil && s.Lone.Linked > 0 {
+		peers = append(peers, fmt.Sprintf("%d lone replicas", s.Lone.Linked))
+	}
 	rows := [][]string{
 		{phrase.Health(s)},
-		{"Replica", fmt.Sprintf("%s, a %s at %s", s.Replica, s.Role, s.Site)},
+		{"Replica", self},
 		{"Release", fmt.Sprintf("%s, with link versions %d to %d and folder format %d", s.Version, s.LinkMin, s.LinkMax, s.FolderFormat)},
 		{"Rules level", fmt.Sprintf("%d in force, and this release supports %d", s.Level, s.LevelMax)},
 		{"Primary", primary},
@@ -56,6 +63,13 @@ func statusRows(s client.Status) [][]string {
 		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
+	}
+	if l := s.Lone; l != nil {
+		said := fmt.Sprintf("%d of %d replicas are in touch", l.Count-l.Silent, l.Count)
+		if l.Silent > 0 {
+			said += "; no word of " + silentLone(*l)
+		}
+		rows = append(rows, []string{"Lone", said})
 	}
 	if s.Outlives != "" {
 		rows = append(rows, []string{"Outlives", s.Outlives})
@@ -90,4 +104,12 @@ func statusRows(s client.Status) [][]string {
 		rows = append(rows, []string{"ALARM", s.Alarm})
 	}
 	return rows
+}
+
+func silentLone(l client.Lone) string {
+	names := strings.Join(l.FirstSilent, ", ")
+	if more := l.Silent - len(l.FirstSilent); more > 0 {
+		names += fmt.Sprintf(" and %d more lone replicas (see `emberline replicas --all`)", more)
+	}
+	return names
 }

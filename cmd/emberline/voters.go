@@ -86,7 +86,7 @@ func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
 }
 
 type votersForceCmd struct {
-	GiveUp []string `placeholder:"SITE" help:"Lose the final results that only these sites hold. Every site that is not heard must be named; the refusal lists them."`
+	GiveUp []string `placeholder:"SITE" help:"Lose the final results that only these sites hold. Every site that is not heard must be named; the refusal lists them. all:lone stands for all the lone replicas among them."`
 	changeFlags
 }
 

@@ -2,12 +2,14 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"emberline/client"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
@@ -22,7 +24,7 @@ func (o *operator) newMetrics() http.Handler {
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(o.node.Status(), out) }),
 	)
 	if o.identity.Role == trust.Voter {
-		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), out) }))
+		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), uint8(release.LevelMax), out) }))
 	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
@@ -50,7 +52,7 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 	gauge("stalled", "1 if commits are stalled; /v1/status says why.", oneIf(st.Stalled != ""))
 	gauge("alarm", "1 if an operator is needed; /v1/status says why.", oneIf(st.Alarm != ""))
 	gauge("out_of_touch_seconds", "Time since the primary was last in reach.", st.OutOfTouch.Seconds())
-	gauge("links", "Live connections to peers.", float64(len(st.Links)))
+	gauge("links", "Live connections to peers.", float64(len(st.Links)+st.LoneLinks))
 	counter("tentative_seen_total", "Tentative writes accepted or received.", float64(st.TentativeSeen))
 	counter("executions_total", "Executions of tentative writes, replays included.", float64(st.Executions))
 	counter("rollbacks_total", "Rollbacks of tentative writes.", float64(st.Rollbacks))
@@ -67,8 +69,26 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 	}
 }
 
-// collectFleet lets one scrape of a voter show every replica.
-func collectFleet(fleet []client.Replica, out chan<- prometheus.Metric) {
+// loneSeriesMax bounds the lone replicas that have series of their own.
+const loneSeriesMax = 200
+
+// collectFleet lets one scrape of a voter show every replica. Lone ones are summed up, and are shown by name only while they need looking after.
+func collectFleet(fleet []client.Replica, level uint8, out chan<- prometheus.Metric) {
+	var count, silent, troubled, tentative float64
+	fleet = slices.DeleteFunc(fleet, func(r client.Replica) bool {
+		if r.Lone && !r.Retired {
+			count, silent, troubled, tentative = count+1, silent+oneIf(isSilent(&r)), troubled+oneIf(needsCare(&r, level)), tentative+float64(r.Tentative)
+		}
+		return r.Lone && !needsCare(&r, level)
+	})
+	sum := func(name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("emberline_lone_"+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	sum("replicas", "Replicas that are each a site by themselves.", count)
+	sum("silent", "Those of which no voter has word, as when they are switched off.", silent)
+	sum("troubled", "Those with writes that wait, or too old a release.", troubled)
+	sum("tentative_writes", "Writes that awaited their commit at each one's last contact.", tentative)
+	fleet = limitLone(fleet, loneSeriesMax, level)
 	gauge := func(name, help string, value func(client.Replica) float64) {
 		desc := prometheus.NewDesc("emberline_replica_"+name, help, []string{"replica", "site", "role", "version"}, nil)
 		for _, r := range fleet {

@@ -65,5 +65,8 @@ func (o *operator) status() *client.Status {
 			Site: site.Name, Heard: site.Heard, SilentS: site.Silent.Seconds(), Lag: uint64(site.Lag), Backlog: site.Backlog,
 		})
 	}
+	if lone := overview.Lone; lone.Count > 0 {
+		answer.Lone = &client.Lone{Count: lone.Count, Linked: st.LoneLinks, Silent: lone.Silent, FirstSilent: lone.FirstSilent, Backlog: lone.Waiting}
+	}
 	return answer
 }

@@ -27,7 +27,7 @@ var (
 func (o *operator) upgradeRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: o.listReplicas,
-		name: "list-replicas", summary: "At a voter: every replica, as last heard of", answer: client.Replicas{},
+		name: "list-replicas", summary: "At a voter: every replica, as last heard of", params: []param{findParam, loneLimitParam}, answer: client.Replicas{},
 	}, {
 		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Crew, sessionless: true,
 		serve: func(c *call) (any, error) { return o.planUpgrade(c) },
@@ -45,20 +45,6 @@ func (o *operator) upgradeRoutes() []route {
 func ThisBuild() client.Build {
 	b := release.This()
 	return client.Build{Version: b.Name, LinkMin: b.LinkMin, LinkMax: b.LinkMax, FolderFormat: b.Folder, LevelMax: uint8(b.Level)}
-}
-
-func (o *operator) listReplicas(*call) (any, error) {
-	return &client.Replicas{Replicas: o.replicas()}, nil
-}
-
-func (o *operator) replicas() (list []client.Replica) {
-	for _, r := range o.node.Replicas() {
-		list = append(list, client.Replica{
-			Name: r.Name, Site: r.Site, Role: r.Role.String(), Version: r.Release, LevelMax: uint8(r.Level),
-			Commit: uint64(r.Commit), Lag: uint64(r.Lag), Tentative: int(r.Tentative), WaitedS: r.Waited.Seconds(), SilentS: r.Ago.Seconds(),
-		})
-	}
-	return list
 }
 
 func (o *operator) planUpgrade(c *call) (*client.UpgradePlan, error) {

@@ -94,6 +94,9 @@ type event struct {
 
 // A voter is the Host of a Group.
 type voter struct {
+	lone       []Lone
+	listedLone int
+
 	*cluster
 	Voter
 	name  string // tells it from an earlier voter of the same Name
@@ -342,6 +345,10 @@ func (v *voter) Sites() (sites []Site) {
 	}
 	return sites
 }
+
+func (v *voter) LoneSites() []Lone { v.listedLone++; return v.lone }
+
+func (v *voter) KnowsLone() bool { return len(v.lone) > 0 }
 
 func (v *voter) TakesPart(of Voter) bool {
 	return v.PrimaryOf(of) != "" && !slices.ContainsFunc(v.voters, func(o *voter) bool { return o.Voter == of && o.witnessing })

@@ -152,7 +152,8 @@ func (g *Group) couldElect(voters, camps quorum.Set) bool {
 func (g *Group) adviseForce() string {
 	inReach := g.loss.inReach()
 	unheard := func(v Voter) bool { _, heard := g.loss.reports[v.ID()]; return !heard && g.roster.Votes(v) }
-	if g.clock.now < reconnectTime || slices.ContainsFunc(g.linked, unheard) {
+	owes := func(v Voter) bool { r, _ := g.loss.reportOf(v); return g.loss.lone.owes(v, r) }
+	if g.clock.now < reconnectTime || slices.ContainsFunc(g.linked, unheard) || slices.ContainsFunc(inReach, owes) {
 		return "" // it is too early to tell
 	}
 	if !g.roster.Votes(g.self) || tooFewToForce(g.roster, inReach) != "" || g.admin.primaryElsewhere(nil) != "" {
@@ -165,10 +166,15 @@ func (g *Group) adviseForce() string {
 		}
 	}
 	command := "emberline voters force"
-	if lost := toGiveUp(sites, fetchable); len(lost) > 0 {
-		command += " --give-up " + strings.Join(lost, ",")
+	words, lone := toName(toGiveUp(sites, fetchable))
+	if len(words) > 0 {
+		command += " --give-up " + strings.Join(words, ",")
 	}
-	return " Only if no machine out of reach is running as a voter, an administrator can end the wait with `" + command + "`, which loses the commits that no replica in reach has."
+	var which string
+	if len(lone) > loneAdvisedMax {
+		which = fmt.Sprintf(" %s stands for %d lone replicas; the command names them all if it is given without that word.", AllLone, len(lone))
+	}
+	return " Only if no machine out of reach is running as a voter, an administrator can end the wait with `" + command + "`, which loses the commits that no replica in reach has." + which
 }
 
 // explainArbitration says why the voters in reach don't go on without the others, if the camps could let them. Otherwise it returns "".
@@ -238,8 +244,18 @@ func (g *Group) Outlives() string {
 	}
 	if r.Arbitrated() {
 		said += fmt.Sprintf("; %d of the %d camp servers are ready to break a tie, which takes up to %d", r.ArbitersAmong(ready), len(r.Arbiters), r.ArbitersFor(quorum.SetOf()))
+	} else if len(r.Arbiters) == 0 && g.host.KnowsLone() && g.countSites() < 3 {
+		said += "; lone replicas break no tie, so without camps it takes voters at three sites to outlive any office"
 	}
 	return said
+}
+
+func (g *Group) countSites() int {
+	sites := map[string]bool{}
+	for _, v := range g.roster.Voters {
+		sites[g.siteOf(v)] = true
+	}
+	return len(sites)
 }
 
 // CostOfStop says what would become of commits if this voter stopped just now. It is empty if they would go on.

@@ -32,7 +32,7 @@ import (
 // giveUpAfter is how long a site that is given up may deliver nothing, before the voters go on without the rest.
 const giveUpAfter = 10 * time.Second
 
-// A Site is what a voter knows of a camp or an office.
+// A Site is what a voter knows of a camp, an office or a lone replica.
 type Site struct {
 	Name   string
 	Heard  bool      // a replica that can speak for it has told how far it has come, on a link that is still up
@@ -44,10 +44,23 @@ type Site struct {
 	// Servers are those of a camp that are known, and Told those of them that have said how far they have come. A spare
 	// knows nothing of what another has shown. One that is low on disk can't say, since its laptops go round it.
 	Servers, Told []string `cbor:",omitempty"`
+
+	lone bool
+}
+
+// with adds what another voter knows of the same site.
+func (s Site) with(o Site) Site {
+	return Site{
+		s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based,
+		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), s.lone || o.lone,
+	}
 }
 
 // untold names the servers that the voters have yet to hear.
 func (s Site) untold() []string {
+	if len(s.Servers) == 0 {
+		return nil
+	}
 	names := slices.Compact(slices.Sorted(slices.Values(s.Servers)))
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(s.Told, name) })
 }
@@ -200,16 +213,19 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 		switch r := a.group.loss.reports[v.ID()]; {
 		case r.Doubt == doubtUnknown:
 			return "", Refusal(v.Name + " runs a release that can't list the sites that it has heard; upgrade it first")
-		case r.Obeys != req.ID:
+		case r.Obeys != req.ID, a.group.loss.lone.owes(v, r.report):
 			return v.Name + " has yet to take this request up", ""
 		case r.Commit != commit || !r.Settled:
 			awaited = v.Name + " is giving the camps time to reach it, or is fetching or saving commits"
 		}
 	}
 	var list []string
-	sites, fetchable := a.sites(inReach), commit
+	sites, fetchable, waived := a.sites(inReach), commit, waiverOf(req.order.GiveUp)
 	for _, s := range sites {
-		givenUp, state := slices.Contains(req.order.GiveUp, s.Name), "heard"
+		if s.lone && max(s.Commit, s.Ahead) <= commit {
+			continue // there may be thousands, and those that are not heard are named below
+		}
+		givenUp, state := waived.covers(s), "heard"
 		if s.Old {
 			state = "runs release 0.3.0, which can't say what it has shown as final, so upgrade it if you can"
 		} else if !s.Heard {
@@ -229,34 +245,32 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 		fetchable = math.MaxUint64 // nobody knows yet
 	}
 	missing := toGiveUp(sites, fetchable)
-	if slices.ContainsFunc(missing, func(site string) bool { return !slices.Contains(req.order.GiveUp, site) }) {
+	if slices.ContainsFunc(missing, func(s Site) bool { return !waived.covers(s) }) {
+		words, lone := toName(missing)
+		if len(lone) > 0 {
+			list = append(list, "lone replicas that are not heard, or have shown more: "+strings.Join(lone, ", "))
+		}
 		return "", Refusal(fmt.Sprintf("some sites may hold final results that the voters lack (%s). Bring them in reach, or lose those results with --give-up %s",
-			strings.Join(list, "; "), strings.Join(missing, ",")))
+			strings.Join(list, "; "), strings.Join(words, ",")))
 	}
 	return awaited, ""
 }
 
-// toGiveUp names the sites that may have shown commits beyond the last that can be fetched.
-func toGiveUp(sites []Site, fetchable bayou.CSN) (names []string) {
+// toGiveUp returns the sites that may have shown commits beyond the last that can be fetched.
+func toGiveUp(sites []Site, fetchable bayou.CSN) (lost []Site) {
 	for _, s := range sites {
 		if !s.Heard || s.Old || len(s.untold()) > 0 || max(s.Commit, s.Ahead) > fetchable {
-			names = append(names, s.Name)
+			lost = append(lost, s)
 		}
 	}
-	return names
+	return lost
 }
 
 // sites merges what some voters know of each site, by name. An office is heard only if all its voters are among them,
 // and its learners are linked.
 func (a *Admin) sites(inReach []Voter) []Site {
 	all := map[string]Site{}
-	add := func(s Site) {
-		o := all[s.Name]
-		all[s.Name] = Site{
-			s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based,
-			slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told),
-		}
-	}
+	add := func(s Site) { all[s.Name] = s.with(all[s.Name]) }
 	for _, seat := range a.decided.Arbiters {
 		add(Site{Name: seat.Site})
 	}
@@ -275,7 +289,7 @@ func (a *Admin) sites(inReach []Voter) []Site {
 		s.Name, s.Heard = a.siteOf(v), false
 		all[s.Name] = s
 	}
-	return slices.SortedFunc(maps.Values(all), func(a, b Site) int { return cmp.Compare(a.Name, b.Name) })
+	return mergeSites(slices.SortedFunc(maps.Values(all), func(a, b Site) int { return cmp.Compare(a.Name, b.Name) }), a.group.loss.lone.of(inReach))
 }
 
 // carried reports whether a Force has given a primary, and no voter that took part would need another after a restart.

@@ -238,7 +238,7 @@ func TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach(t *testing.T) {
 	learner.crash()
 	c.run(time.Minute)
 	sites := v.group.admin.sites([]Voter{v.group.self})
-	if got := toGiveUp(sites, bayou.CSN(len(c.commits))); len(got) != 1 || got[0] != v.group.siteOf(c.roster.Learners[0]) {
-		t.Errorf("of %+v, a force must name %q", sites, got)
+	if got := toGiveUp(sites, bayou.CSN(len(c.commits))); len(got) != 1 || got[0].Name != v.group.siteOf(c.roster.Learners[0]) {
+		t.Errorf("of %+v, a force must name %+v", sites, got)
 	}
 }

@@ -37,6 +37,7 @@ type loss struct {
 	lost     []Voter
 	until    time.Duration
 	reports  map[uint64]heardReport // by voter, this one included
+	lone     loneLists
 }
 
 // declare renews the declaration in force, or takes another once that has lapsed. One that

@@ -41,7 +41,7 @@ func (g *Group) learn(r Roster) {
 		return
 	}
 	if g.provisional() && r.Epoch > g.roster.Epoch {
-		g.memory.giveUp(g.force.GiveUp)
+		g.memory.giveUp(g.spellOut(g.force.GiveUp))
 	}
 	g.adopt(r)
 	g.recovery.forgetPoll()

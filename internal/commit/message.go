@@ -219,8 +219,8 @@ func (g *Group) checkInPlace(m *pb.Message) error {
 	return nil
 }
 
-// cborBytesMax has room for several of the longest rosters.
-const cborBytesMax = 16 * quorum.BytesMax
+// cborBytesMax has room for several of the longest rosters, and for a report that names the most lone replicas twice.
+const cborBytesMax = 64 * quorum.BytesMax
 
 func encodeCBOR(v any) []byte {
 	data, err := cbor.Marshal(v)

@@ -37,6 +37,10 @@ type report struct {
 	Sites []Site // while it has no primary
 
 	SlowDisk time.Duration `cbor:",omitempty"` // see Group.SlowDisk; release 0.3.1 doesn't send it
+
+	// Nor these.
+	KnowsLone bool   `cbor:",omitempty"`
+	Lone      []Lone `cbor:",omitempty"` // now and then; see loneLists
 }
 
 // A doubt says whether a voter's Record puts it in doubt.
@@ -107,6 +111,9 @@ func (g *Group) report() report {
 	if !r.Led {
 		r.Sites = g.host.Sites()
 	}
+	if r.KnowsLone = g.host.KnowsLone(); r.KnowsLone && !r.Led && (g.forcing() || g.clock.now-g.failover.ledAt >= listLoneAfter) {
+		r.Lone = g.loss.lone.next(r.Obeys)
+	}
 	for _, req := range g.admin.requests {
 		if req.ID == r.Obeys {
 			r.Order = &req.order
@@ -123,7 +130,10 @@ func (g *Group) stepReport(from uint64, r report) {
 	}
 }
 
-func (l *loss) note(from uint64, r report) { l.reports[from] = heardReport{r, l.clock.now} }
+func (l *loss) note(from uint64, r report) {
+	l.lone.note(from, &r)
+	l.reports[from] = heardReport{r, l.clock.now}
+}
 
 // reportOf returns a voter's last report, and whether that voter still takes part.
 func (l *loss) reportOf(v Voter) (report, bool) {

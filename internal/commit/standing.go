@@ -19,7 +19,7 @@ type Record struct {
 	// a copy of one that still runs. Either puts the voter in doubt.
 	Restored, Moved bool
 	Heard           Heard
-	// GivenUp has the sites that a forced election went on without, until they follow this log again.
+	// GivenUp has the sites that a forced election went on without, until they follow this log again. It is sorted, and never changed in place.
 	// The commits that they hold count for nothing.
 	GivenUp []string
 	// ForcedIn is the term of that election. A voter that has missed a later one doesn't know what was given up.
@@ -38,7 +38,8 @@ func (r Record) inDoubt() bool { return r.Restored || r.Moved }
 
 // Equal reports whether two records say the same.
 func (r Record) Equal(o Record) bool {
-	return r.Restored == o.Restored && r.Moved == o.Moved && r.Heard == o.Heard && r.ForcedIn == o.ForcedIn && slices.Equal(r.GivenUp, o.GivenUp)
+	shared := len(r.GivenUp) > 0 && len(r.GivenUp) == len(o.GivenUp) && &r.GivenUp[0] == &o.GivenUp[0] // it may be long, and this is asked at every step
+	return r.Restored == o.Restored && r.Moved == o.Moved && r.Heard == o.Heard && r.ForcedIn == o.ForcedIn && (shared || slices.Equal(r.GivenUp, o.GivenUp))
 }
 
 // A standing says how far a voter takes part. Each allows all that the ones before it do.
@@ -101,7 +102,7 @@ type memory struct {
 
 func newMemory(s *seat, cfg Config) *memory {
 	m := &memory{seat: s, Record: cfg.Record, mark: cfg.Mark}
-	m.Restored = m.Restored || s.log.Empty()
+	m.Restored, m.GivenUp = m.Restored || s.log.Empty(), slices.Sorted(slices.Values(m.GivenUp))
 	if s.host.Commit() < cfg.Mark.Commit {
 		// One that has made up for this mark may have stopped before it applied the proposals.
 		m.Restored = m.Restored || m.Heard.Commit < cfg.Mark.Commit || s.lacks(cfg.Mark.Commit)
@@ -126,16 +127,16 @@ func (g *Group) HearOf(commit bayou.CSN, site string, agreed bayou.CSN) {
 	}
 }
 
-// Rejoined reports that a site's server holds no commit beyond this voter's. Its laptops may,
+// Rejoined reports that a site's server, or a lone replica, holds no commit beyond this voter's. Its laptops may,
 // but once a commit has been made since the force, they find that they have another log.
 func (g *Group) Rejoined(site string) {
-	if i := slices.Index(g.memory.GivenUp, site); i >= 0 && g.Current() && g.log.MadeSinceLeap(g.host.Commit()) {
+	if i, givenUp := slices.BinarySearch(g.memory.GivenUp, site); givenUp && g.Current() && g.log.MadeSinceLeap(g.host.Commit()) {
 		g.memory.GivenUp = slices.Delete(slices.Clone(g.memory.GivenUp), i, i+1)
 	}
 }
 
 func (m *memory) hear(commit bayou.CSN, site string) {
-	if commit > m.Heard.Commit && !slices.Contains(m.GivenUp, site) && m.lacks(commit) {
+	if _, givenUp := slices.BinarySearch(m.GivenUp, site); commit > m.Heard.Commit && !givenUp && m.lacks(commit) {
 		m.raise(commit, site)
 	}
 }
@@ -174,7 +175,7 @@ func (m *memory) noteRestored() { m.Restored = true }
 
 // giveUp follows a forced election that this voter took part in.
 func (m *memory) giveUp(sites []string) {
-	m.Heard, m.GivenUp, m.ForcedIn = Heard{}, sites, m.term
+	m.Heard, m.GivenUp, m.ForcedIn = Heard{}, slices.Compact(slices.Sorted(slices.Values(sites))), m.term
 }
 
 // endDoubt does so once the voter's disk has all that it may have promised, by the word of voters that are not in doubt.

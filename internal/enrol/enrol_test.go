@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -212,4 +213,31 @@ func FuzzParseCode(f *testing.F) {
 			t.Errorf("%q doesn't survive a round trip", text)
 		}
 	})
+}
+
+func TestAFleetsCodesOutlastAFullClusterAndAnAbsentAuthority(t *testing.T) {
+	o, full := newOffice(t), true
+	o.Full = func() bool { return full }
+	codes := must(o.InviteAll([]Offer{{Subject: trust.Lone("t1")}, {Subject: trust.Lone("t2")}}, o.addr, LoneLifeMax))
+	wantRefusal(t, codes[1], "at most 16384 replicas")
+	full = false
+	authority := filepath.Join(o.Dir, "authority.pem")
+	must(0, os.Rename(authority, authority+".away"))
+	wantRefusal(t, codes[1], "authority is not at the inviter")
+	must(0, os.Rename(authority+".away", authority))
+	id, terms, err := Join(t.Context(), codes[1])
+	if err != nil || id.Name != "t2" || id.Role != trust.Laptop || terms.Site != "t2" {
+		t.Errorf("it has joined as %+v at %q: %v", id, terms.Site, err)
+	}
+}
+
+func TestExpand(t *testing.T) {
+	for pattern, want := range map[string]string{
+		"t": "t", "t{9..11}": "t9 t10 t11", "t{09..11}b": "t09b t10b t11b", "{0..1}": "0 1",
+		"t{2..1}": "", "t{1..2}{1..2}": "", "t{a..c}": "", "t{1..16385}": "", "t{1..99999999999999999999}": "",
+	} {
+		if names, err := Expand(pattern); strings.Join(names, " ") != want || (err != nil) != (want == "") {
+			t.Errorf("%s gives %q and %v, want %q", pattern, names, err, want)
+		}
+	}
 }

@@ -17,12 +17,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"emberline/internal/disk"
 	"emberline/internal/trust"
+	"emberline/internal/wire"
 )
 
-// LifeMax is the longest that an invitation may last.
-const LifeMax = 24 * time.Hour
+// LifeMax is the longest that an invitation may last. Those of lone replicas may last until a whole fleet has been through the workshop.
+const LifeMax, LoneLifeMax = 24 * time.Hour, 30 * 24 * time.Hour
+
+// ErrFull refuses a replica beyond the limit.
+var ErrFull = fmt.Errorf("a cluster has at most %d replicas; revoke those that are gone", wire.MembersMax)
 
 const invitationsDir = "invitations"
 
@@ -37,6 +43,7 @@ type Inviter struct {
 
 	// The rest is for Serve.
 	Revoked  func(trust.KeyID) bool
+	Full     func() bool // the cluster keeps track of no more replicas
 	Enrolled func(trust.Holder)
 	Peers    []string // addresses to pass on, for when this replica is away
 	Log      *slog.Logger
@@ -71,27 +78,72 @@ type invitation struct {
 
 // Invite records an invitation, and returns its code. addr is this replica's peer port.
 func (in *Inviter) Invite(o Offer, addr string, life time.Duration) (Code, error) {
-	if life <= 0 || life > LifeMax {
-		return Code{}, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", LifeMax, life)
+	codes, err := in.InviteAll([]Offer{o}, addr, life)
+	if err != nil {
+		return Code{}, err
 	}
+	return codes[0], nil
+}
+
+const (
+	refusalsShownMax = 10
+	savedAtOnce      = 64 // each waits for the disk twice
+)
+
+// InviteAll is Invite for many. It makes all of the codes or none.
+func (in *Inviter) InviteAll(offers []Offer, addr string, life time.Duration) ([]Code, error) {
+	authority, err := in.Identity.Authority(in.Dir)
+	if err != nil {
+		return nil, err
+	}
+	var refusals []error
+	for _, o := range offers {
+		longest := LifeMax
+		if o.Subject.IsLone() {
+			longest = LoneLifeMax
+		}
+		if life <= 0 || life > longest {
+			return nil, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", longest, life)
+		}
+		if err := in.checkOffer(authority, o); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	if more := len(refusals) - refusalsShownMax; more > 0 {
+		refusals = append(refusals[:refusalsShownMax], fmt.Errorf("and %d more", more))
+	}
+	if refusals != nil {
+		return nil, errors.Join(refusals...)
+	}
+	in.sweep()
+	codes, now := make([]Code, len(offers)), time.Now()
+	var saving errgroup.Group
+	saving.SetLimit(savedAtOnce)
+	for i, o := range offers {
+		codes[i] = Code{addr: addr, pin: pinOf(in.Identity.PublicKey())}
+		rand.Read(codes[i].secret[:])
+		saving.Go(func() error {
+			return in.save(codes[i].secret, invitation{Offer: o, Created: now, Expires: now.Add(life)})
+		})
+	}
+	if err := saving.Wait(); err != nil {
+		return nil, err // nobody has the secrets of those that were saved
+	}
+	return codes, nil
+}
+
+func (in *Inviter) checkOffer(authority *trust.Authority, o Offer) error {
 	longest := o.Subject
 	if o.Count > 1 {
 		if o.Count > CountMax || o.Replaces || longest.Role != trust.Laptop || !strings.Contains(longest.Name, "@") {
-			return Code{}, fmt.Errorf("one code can enrol up to %d new laptops; invite servers and replacements one at a time", CountMax)
+			return fmt.Errorf("one code can enrol up to %d new laptops; invite servers and replacements one at a time", CountMax)
 		}
 		longest = o.numbered(o.Count)
 	}
-	if _, err := in.authorityFor(longest); err != nil {
-		return Code{}, err
+	if err := in.mayEnrol(authority, longest); err != nil {
+		return err
 	}
-	if err := in.checkVacant(o.Subject.Name, o.Replaces || o.Count > 1); err != nil {
-		return Code{}, err
-	}
-	in.sweep()
-	code := Code{addr: addr, pin: pinOf(in.Identity.PublicKey())}
-	rand.Read(code.secret[:])
-	now := time.Now()
-	return code, in.save(code.secret, invitation{Offer: o, Created: now, Expires: now.Add(life)})
+	return in.checkVacant(o.Subject.Name, o.Replaces || o.Count > 1)
 }
 
 func (in *Inviter) save(s secret, inv invitation) error {
@@ -102,22 +154,17 @@ func (in *Inviter) save(s secret, inv invitation) error {
 	return trust.WriteSecret(in.pathOf(s), data)
 }
 
-// authorityFor returns who signs for s here, if anybody may.
-func (in *Inviter) authorityFor(s trust.Subject) (*trust.Authority, error) {
-	authority, err := in.Identity.Authority(in.Dir)
-	if err != nil {
-		return nil, err
-	}
+func (in *Inviter) mayEnrol(authority *trust.Authority, s trust.Subject) error {
 	if err := authority.MayEnrol(s); err != nil {
-		return nil, err
+		return err
 	}
 	switch {
 	case s.Name == in.Identity.Name:
-		return nil, fmt.Errorf("%s is this replica's own name", s.Name)
+		return fmt.Errorf("%s is this replica's own name", s.Name)
 	case s.Role != trust.Voter && slices.Contains(in.Voters, s.Name):
-		return nil, fmt.Errorf("%s is the name of a voter", s.Name)
+		return fmt.Errorf("%s is the name of a voter", s.Name)
 	}
-	return authority, nil
+	return nil
 }
 
 // checkVacant is asked again when a code is used, since the name may have been taken meanwhile.
@@ -138,7 +185,7 @@ func (in *Inviter) sweep() {
 	dir := filepath.Join(in.Dir, invitationsDir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > 2*LifeMax {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > LoneLifeMax+LifeMax {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
@@ -175,8 +222,11 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if inv.Count > 1 {
 		subject = inv.numbered(inv.Number)
 	}
-	authority, err := in.authorityFor(subject)
+	authority, err := in.Identity.Authority(in.Dir)
 	if err != nil {
+		return welcome{}, err
+	}
+	if err := in.mayEnrol(authority, subject); err != nil {
 		return welcome{}, err
 	}
 	if err := in.checkVacant(subject.Name, inv.Replaces); err != nil {
@@ -220,6 +270,13 @@ func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
 	}
 	if err != nil {
 		return inv, errors.Join(err, take(in.pathOf(s)))
+	}
+	if !inv.Replaces && in.Full != nil && in.Full() {
+		return inv, fmt.Errorf("%w; the code is still good", ErrFull)
+	}
+	// A fleet's codes outlast the visit of an authority that is kept offline.
+	if authority, err := in.Identity.Authority(in.Dir); inv.Subject.IsLone() && (err != nil || authority.MayEnrol(inv.Subject) != nil) {
+		return inv, errors.New("the cluster's authority is not at the inviter just now; the code is still good")
 	}
 	inv.Used++
 	for inv.Number++; inv.Count > 1 && in.isTaken(inv.numbered(inv.Number).Name); {

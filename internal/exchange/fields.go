@@ -42,6 +42,7 @@ var synonyms = map[field][]string{
 	fieldRequest:  {"requestno", "requestnumber"},
 
 	fieldName:    {"user", "username", "login"},
+	fieldTruck:   {"name", "id", "unit", "unitid", "resourceid", "vehicle", "replica"},
 	fieldExpires: {"expiry", "expiration", "expirydate", "expirationdate", "validuntil"},
 }
 

@@ -23,6 +23,20 @@ func (n *Node) Knows(name string) bool {
 	return slices.ContainsFunc(n.Keys(), func(k replica.KeyStatus) bool { return k.Name == name && !k.Revoked })
 }
 
+// Members counts the replicas that this one keeps track of, or has enrolled and not seen since.
+func (n *Node) Members() int {
+	names := map[string]bool{}
+	for _, r := range n.Replicas() {
+		names[r.Name] = true
+	}
+	for _, k := range n.Keys() {
+		if !k.Revoked {
+			names[k.Name] = true
+		}
+	}
+	return len(names)
+}
+
 // IsRevoked reports whether any revocation names a key.
 func (n *Node) IsRevoked(key trust.KeyID) bool {
 	var k auth.Key

@@ -224,7 +224,7 @@ func (n *Node) Overview() (overview replica.Overview) {
 // Replicas lists the replicas that this one has heard of, with their releases.
 func (n *Node) Replicas() (list []replica.FleetEntry) {
 	n.shell.Load().look(func(r replica.Reporter) { list = r.Replicas() })
-	return list
+	return replica.ByName(list)
 }
 
 // LevelObstacles says why the rules level can't be raised so far, if it can't.

@@ -15,7 +15,7 @@ import (
 	"emberline/internal/wire"
 )
 
-// A census is a voter's list of every replica, as last heard of. It tells an administrator how the
+// A census is a voter's list of every replica, as last heard of; lone.go has the lone ones. It tells an administrator how the
 // fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits,
 // whom a hold waits for, and which sites a force must name.
 //
@@ -26,6 +26,7 @@ import (
 type census struct {
 	*env
 	links *links
+	lone  *loneCensus // empty except at a voter
 
 	entries map[string]censusEntry // by name
 	shares  map[string]int         // how many of them each peer has added
@@ -66,9 +67,13 @@ const (
 	censusTextMax  = 256 // bytes in one report, so that a full list fits into a message
 )
 
-func loadCensus(e *env, ls *links, met auth.Keys) (*census, error) {
-	c := &census{env: e, links: ls, entries: map[string]censusEntry{}, shares: map[string]int{}}
-	err := loadNote(e.Tail, noteCensus, &c.entries)
+func loadCensus(e *env, ls *links, met auth.Keys, revocations *auth.Watch) (*census, error) {
+	lone, err := loadLoneCensus(e, ls, revocations)
+	if err != nil {
+		return nil, err
+	}
+	c := &census{env: e, links: ls, lone: lone, entries: map[string]censusEntry{}, shares: map[string]int{}}
+	err = loadNote(e.Tail, noteCensus, &c.entries)
 	for _, key := range slices.Backward(met) { // release 0.3.0 saved none
 		c.noteServersKey(key)
 	}
@@ -111,8 +116,15 @@ func (c *census) saveIfUrgent() bool {
 
 // greet notes at once a peer that is news of that kind.
 func (c *census) greet(l *Link) {
-	if c.isVoter() && c.overlooks(l.peer.Name, l.build.Level) {
+	switch {
+	case !c.isVoter():
+	case l.peer.Lone():
+		c.lone.look(l)
+	case c.overlooks(l.peer.Name, l.build.Level):
 		c.look()
+	}
+	if c.isVoter() && l.toVoter() && !l.aside {
+		c.lone.welcome(l)
 	}
 }
 
@@ -122,6 +134,9 @@ func (c *census) overlooks(name string, level release.Level) bool {
 }
 
 func (c *census) tick(parent *topology.Peer) {
+	if c.isVoter() {
+		c.lone.tick()
+	}
 	if c.Now()-c.takenAt >= reportEvery {
 		c.take(parent)
 	}
@@ -181,21 +196,14 @@ func (c *census) look() {
 	linked := map[string]bool{}
 	for _, l := range c.links.open {
 		p := l.peer
-		if !p.Greeted() || !c.isVoter() && (p.Far() || l.toVoter()) && !c.relays(l) {
+		if !p.Greeted() || c.isVoter() && p.Lone() || !c.isVoter() && (p.Far() || l.toVoter()) && !c.relays(l) {
 			continue
 		}
-		s, ago := p.Status(), c.Now()-p.HeardAt()
+		own := l.report(c.Now())
 		linked[p.Name] = true
-		var retired state.KeyID
-		if s.Retired {
-			retired = l.key.ID
-		}
-		c.note(p.Name, wire.Report{
-			Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
-			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true, Key: l.key.ID, Issuer: l.key.Issuer, Retired: retired,
-		})
+		c.note(p.Name, own)
 		for _, r := range l.census.linked {
-			r.Ago, linked[r.Name] = ago, true
+			r.Ago, linked[r.Name] = own.Ago, true
 			c.note(l.key.Name, r)
 		}
 	}
@@ -206,6 +214,19 @@ func (c *census) look() {
 			c.news++
 		}
 	}
+}
+
+// report says how a link's peer is.
+func (l *Link) report(now time.Duration) wire.Report {
+	p, s := l.peer, l.peer.Status()
+	r := wire.Report{
+		Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
+		Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: now - p.HeardAt(), Linked: true, Key: l.key.ID, Issuer: l.key.Issuer,
+	}
+	if s.Retired {
+		r.Retired = l.key.ID
+	}
+	return r
 }
 
 // relays reports whether this camp's server is the way to the primary for the peer's camp.
@@ -229,13 +250,16 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			if from.key.Role != wire.Camp || r.Site != from.peer.Site { // or he could keep it from waiting for one
 				r.Retired = state.KeyID{}
 			}
-			if old := c.entries[r.Name]; r.Site != from.peer.Site && old.Level < r.Level {
+			if old, _ := c.last(*r); r.Site != from.peer.Site && old.Level < r.Level {
 				r.Release, r.Level = old.Release, old.Level
 			}
 		}
 		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
-			old, known := c.entries[r.Name]
+			old, known := c.last(r)
 			relayed := from.key.Role == wire.Camp && known && old.Site == r.Site
+			if r.Lone() && c.isVoter() {
+				return !relayed || r.Key != old.Key && r.Key != state.KeyID{} // a false key that is revoked would take it off the list
+			}
 			moved := old.Role == wire.Camp && old.Key != (state.KeyID{}) && old.Site != r.Site && from.key.Role != wire.Camp // a laptop can claim any site
 			return r.Site != from.peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
@@ -251,6 +275,15 @@ func (c *census) hear(from *Link, reports wire.Census) {
 		}
 		c.note(from.key.Name, r)
 	}
+}
+
+// last returns the entry that a report would replace.
+func (c *census) last(r wire.Report) (e censusEntry, known bool) {
+	if lone := c.lone.named(r.Name); lone != nil && r.Lone() {
+		return lone.censusEntry, true
+	}
+	e, known = c.entries[r.Name]
+	return e, known
 }
 
 // noteFile notes how the writer of a carried file was when it wrote that, unless later news has come. A file of release 0.3.0
@@ -272,6 +305,10 @@ func (c *census) noteFile(h wire.Hello, waiting uint32, oldest int64) {
 const censusSlack = time.Second
 
 func (c *census) note(by string, r wire.Report) {
+	if r.Lone() && c.isVoter() {
+		c.lone.note(r, false)
+		return
+	}
 	r.Linked = r.Linked && !c.isVoter() // voters tell each other everything anyway
 	old, known := c.entries[r.Name]
 	if r.Key == (state.KeyID{}) {
@@ -331,13 +368,13 @@ func credentialIn(r wire.Report) state.Credential {
 // reports returns the entries by name.
 func (c *census) reports() (reports wire.Census) {
 	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
-		reports = append(reports, c.reportOf(c.entries[name]))
+		reports = append(reports, c.entries[name].asOf(c.Wall()))
 	}
 	return reports
 }
 
-func (c *census) reportOf(e censusEntry) wire.Report {
-	e.Ago = max(c.Wall().Sub(e.Heard), 0)
+func (e censusEntry) asOf(now time.Time) wire.Report {
+	e.Ago = max(now.Sub(e.Heard), 0)
 	return e.Report
 }
 
@@ -348,24 +385,37 @@ type FleetEntry struct {
 	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
 }
 
-// Replicas lists by name this replica and all that it has heard of. One that is known only as an
+// Replicas lists this replica and all that it has heard of. One that is known only as an
 // address has no Release, and has been silent for as long as this replica has run.
 func (r Reporter) Replicas() (list []FleetEntry) {
 	head := r.db.head()
 	self := wire.Report{Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax, Commit: head}
 	self.Tentative, self.Oldest = antientropy.Backlog(r.db.log)
-	for _, report := range append(r.census.reports(), self) {
+	now, list := r.Wall(), make([]FleetEntry, 0, len(r.census.entries)+len(r.census.lone.entries)+1)
+	add := func(report wire.Report) {
 		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
 		if e.Oldest != 0 {
-			e.Waited = max(r.Wall().Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
+			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
 		}
 		list = append(list, e)
 	}
+	add(self)
+	for _, e := range r.census.entries {
+		add(e.asOf(now))
+	}
+	for e := range r.census.lone.live {
+		add(e.asOf(now))
+	}
 	for _, m := range r.members.dir.All() {
-		if _, known := r.census.entries[m.Name]; !known && m.Name != r.Self.Name {
+		if _, known := r.census.entries[m.Name]; !known && m.Name != r.Self.Name && !m.Lone() {
 			list = append(list, FleetEntry{Report: wire.Report{Name: m.Name, Site: m.Site, Role: m.Role, Ago: r.Now()}})
 		}
 	}
-	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Compare(a.Name, b.Name) })
 	return list
+}
+
+// ByName sorts what Replicas has returned, which needs no lock. Of a laptop that has been both in a camp and alone, it keeps the later word.
+func ByName(list []FleetEntry) []FleetEntry {
+	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Ago, b.Ago)) })
+	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name })
 }

@@ -46,7 +46,7 @@ func TestALinkedLaptopIsHeardWheneverItsServerIs(t *testing.T) {
 	report := wire.Report{Name: "e41", Site: "ridge", Role: wire.Laptop, Release: "1", Linked: true}
 	expectSilent := func(want time.Duration) {
 		t.Helper()
-		list := g.report().Replicas()
+		list := ByName(g.report().Replicas())
 		got := list[slices.IndexFunc(list, func(e FleetEntry) bool { return e.Name == report.Name })]
 		if (got.Ago-want).Abs() > reportEvery+time.Second || got.Tentative != report.Tentative {
 			t.Errorf("got %+v, want silent for %v", got, want)
@@ -75,7 +75,7 @@ func TestAVoterThatCrashesAtOnceKnowsWhomItHadHeardOf(t *testing.T) {
 		t.Helper()
 		g.work()
 		g.switchOn()
-		list := g.report().Replicas()
+		list := ByName(g.report().Replicas())
 		if !slices.ContainsFunc(list, func(e FleetEntry) bool { return e.Name == name && e.Level == level }) {
 			t.Errorf("%s at level %d is not in %+v", name, level, list)
 		}
@@ -90,7 +90,7 @@ func TestAVoterThatCrashesAtOnceKnowsWhomItHadHeardOf(t *testing.T) {
 }
 
 func (g *rig) listed(name string) FleetEntry {
-	list := g.report().Replicas()
+	list := ByName(g.report().Replicas())
 	return list[slices.IndexFunc(list, func(e FleetEntry) bool { return e.Name == name })]
 }
 

@@ -17,7 +17,7 @@ import (
 func (s *steward) liveLaptops() (laptops wire.Census) {
 	for _, e := range s.census.entries {
 		if s.isLiveLaptop(e.Report) {
-			laptops = append(laptops, s.census.reportOf(e))
+			laptops = append(laptops, e.asOf(s.Wall()))
 		}
 	}
 	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
@@ -25,7 +25,11 @@ func (s *steward) liveLaptops() (laptops wire.Census) {
 }
 
 func (s *steward) laptopsOf(site string) wire.Census {
-	return slices.DeleteFunc(s.liveLaptops(), func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
+	laptops := s.liveLaptops()
+	if e := s.census.lone.named(site); e != nil && s.isLiveLaptop(e.Report) {
+		laptops = append(laptops, e.asOf(s.Wall()))
+	}
+	return slices.DeleteFunc(laptops, func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
 }
 
 func (s *steward) isLiveLaptop(m wire.Report) bool {

@@ -85,7 +85,7 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 		v.hearSealed(l, h.Commit, h.Seal.Sealer)
 	}
 	switch {
-	case l.session.Answered() && l.key.Role == wire.Camp && max(status.Commit, status.Ahead) <= head:
+	case l.session.Answered() && (l.key.Role == wire.Camp || l.peer.Lone()) && max(status.Commit, status.Ahead) <= head:
 		v.group.Rejoined(l.site())
 	case status.Commit > head && v.salvaging() && v.Now()-v.db.committedAt >= time.Second:
 		l.lead.owedFor += passed
@@ -121,7 +121,7 @@ func (h host) Offered() (highest bayou.CSN, by string) {
 	return highest, by
 }
 
-// Sites takes a laptop's word for its site only where no server is known.
+// Sites takes a laptop's word for its site only where no server or lone replica is known.
 func (h host) Sites() []commit.Site {
 	sites, served := map[string]commit.Site{}, map[string]bool{}
 	for name := range h.contacts.sites {
@@ -147,8 +147,12 @@ func (h host) Sites() []commit.Site {
 		sites[name], served[name] = commit.Site{Servers: servers}, true
 	}
 	for _, l := range h.links.greeted() {
+		if l.peer.Lone() {
+			continue
+		}
 		s, status := sites[l.peer.Site], l.peer.Status()
-		speaks := l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && served[l.peer.Site])
+		spokenFor := served[l.peer.Site] || h.census.lone.named(l.peer.Site) != nil
+		speaks := l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && spokenFor)
 		if s.Heard = s.Heard || speaks; l.mayDeliver() {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
 			s.Based = s.Based || !l.toVoter() && l.session.Offered().Commit > h.db.head()

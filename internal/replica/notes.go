@@ -19,6 +19,7 @@ const (
 	noteCarried  = "carried"   // by site, the commit that the last file from there stated
 	noteTouch    = "touch"     // when the primary was last in reach
 	noteCensus   = "census"    // at a voter
+	noteLone     = "lone/"     // and a name; at a voter, see loneCensus
 	noteSites    = "sites"     // at a voter; see contacts
 	noteClock    = "clock"     // see clusterClock
 	noteMoment   = "moment"    // see momentClock

@@ -16,6 +16,7 @@ import (
 type Overview struct {
 	Uncopied int          // tentative writes that no linked peer has confirmed receiving
 	Sites    []SiteStatus // at a voter: the other sites, by name
+	Lone     LoneSummary  // which are not among those
 	Voters   []VoterStatus
 	Outlives string // at a voter: the losses after which commits would go on
 }
@@ -63,7 +64,7 @@ func (r Reporter) Overview() Overview {
 	}
 	o := Overview{Uncopied: r.db.log.Beyond(confirmed), Voters: r.voters()}
 	if r.isVoter() {
-		o.Sites = r.otherSites()
+		o.Sites, o.Lone = r.otherSites(), r.census.lone.summary()
 	}
 	if r.voter.seated() {
 		o.Outlives = r.voter.group.Outlives()
@@ -79,7 +80,7 @@ func (r Reporter) otherSites() (sites []SiteStatus) {
 	slices.Sort(names)
 	now, head := r.Now(), r.db.head()
 	for _, name := range slices.Compact(names) {
-		if name == r.Self.Site {
+		if name == r.Self.Site || r.census.lone.named(name) != nil {
 			continue
 		}
 		s := SiteStatus{Name: name}

@@ -48,6 +48,7 @@ type Status struct {
 	Holds      []AwaitedHold
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus
+	LoneLinks  int // at a voter, those to lone replicas, which Links leaves out
 	Counters
 }
 
@@ -116,6 +117,10 @@ func (r Reporter) Status() Status {
 		s.OldestTentative = max(r.Wall().Sub(stamp.Time()), 0)
 	}
 	for _, l := range r.links.open {
+		if r.isVoter() && l.peer.Lone() {
+			s.LoneLinks++
+			continue
+		}
 		s.Links = append(s.Links, LinkStatus{
 			Peer: l.key.Name, Site: l.peer.Site, Release: l.build.Name, Version: l.Version, Commit: l.session.Commit(),
 			Parent: l.peer == r.router.Parent(), Source: l.peer == r.router.Source(),

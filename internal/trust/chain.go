@@ -45,6 +45,12 @@ type Subject struct {
 	Site string
 }
 
+// Lone returns the subject of a replica that is a site by itself: a laptop whose site has its name. See wire.IsLone.
+func Lone(name string) Subject { return Subject{Name: name, Role: Laptop, Site: name} }
+
+// IsLone reports whether s is such a subject.
+func (s Subject) IsLone() bool { return s == Lone(s.Name) }
+
 // IsName reports whether a token could have this name.
 func IsName(name string) bool { return validateName(name) == nil }
 
@@ -116,6 +122,9 @@ func subjectOf(cert *x509.Certificate) Subject {
 func (s Subject) mayEnrol(other Subject) error {
 	if other.Role != Laptop {
 		return fmt.Errorf("%s may enrol only laptops; a %s takes the cluster's authority", s.Name, other.Role)
+	}
+	if other.IsLone() {
+		return fmt.Errorf("%s may enrol only the laptops of its own site; a lone replica takes the cluster's authority", s.Name)
 	}
 	return s.mayName(other.Name)
 }

@@ -73,6 +73,9 @@ func (m Member) Lone() bool { return IsLone(m.Role, m.Name, m.Site) }
 // Lone is IsLone for the subject of a report.
 func (r Report) Lone() bool { return IsLone(r.Role, r.Name, r.Site) }
 
+// HasRetired reports whether the key that the replica was last known by has said so.
+func (r Report) HasRetired() bool { return r.Retired == r.Key && r.Key != [8]byte{} }
+
 // Hello opens each direction of a connection.
 type Hello struct {
 	Self   Member       `cbor:"1,keyasint"`

@@ -9,6 +9,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 )
 
 // print fires the same events as a print dialog does, whether that is cancelled or not.
@@ -97,6 +98,17 @@ func TestSitesRemembersADarkCampAcrossARestart(t *testing.T) {
 	if got := dispatch.sees("#site-table tr", `^camp-1\s`).MustText(); !regexp.MustCompile(`! (\d{2,} seconds|\d+ minutes) ago`).MatchString(got) {
 		t.Errorf("after the restart the page says %q", got)
 	}
+}
+
+func TestSitesSumsUpLoneReplicasAndFindsOne(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1, Trucks: 2, Link: "leo"})
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Sites")
+	dispatch.sees("#site-table tr", `^2 lone replicas\s+2 in touch`)
+	dispatch.sees("#site-table h3", `^3 machines$`)
+	dispatch.page.MustElement("#site-find").MustInput("CK-2")
+	dispatch.sees("#site-table h3", `^1 machine$`)
+	dispatch.sees("#site-table tr", `^truck-2\s+truck-2\s.*In touch`)
 }
 
 func TestSheetGivesBothDaysOfASlotThatBeganEarlier(t *testing.T) {

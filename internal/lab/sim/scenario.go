@@ -19,6 +19,7 @@ import (
 type scenario struct {
 	Voters, Camps, Laptops int // Laptops is for each camp
 	TwoOffices             bool
+	Trucks                 bool // each camp has a lone replica in place of its server
 	KeepLog                int
 	ReceiptLag             bayou.CSN     // zero leaves it so high that only a bulk of writes brings receipts
 	StepCost               time.Duration // of replay in a camp; only with Options.Receipts
@@ -92,7 +93,11 @@ func (w *world) build() {
 	}
 	for i := range w.Camps {
 		camp := w.addSite(fmt.Sprintf("camp-%d", i+1), pick(w.chance, "lan", "leo", "geo", "geo", "thin"))
-		camp.server = w.addMachine(camp.name+"-server", wire.Camp, camp)
+		if w.Trucks {
+			camp.server = w.addMachine(camp.name, wire.Laptop, camp)
+		} else {
+			camp.server = w.addMachine(camp.name+"-server", wire.Camp, camp)
+		}
 		for j := range w.Laptops {
 			w.addMachine(fmt.Sprintf("%s-laptop-%d", camp.name, j+1), wire.Laptop, camp)
 		}

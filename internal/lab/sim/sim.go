@@ -56,6 +56,8 @@ type Options struct {
 	Plans bool
 	// Offices puts the voters in two offices, which fail whole (offices.go). That makes another run.
 	Offices bool
+	// Trucks has lone replicas in place of camps, and so no arbiters. That makes another run. It rules out Offices and Holds.
+	Trucks bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -143,6 +145,7 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Mixed {
 		opts.pick(seed)
 	}
+	opts.Offices, opts.Holds = opts.Offices && !opts.Trucks, opts.Holds && !opts.Trucks
 	w := newWorld(seed, opts)
 	ofFaults := chance{rand.New(rand.NewPCG(seed, ^seed))} // no client or link draws from it
 	defer func() {
@@ -155,6 +158,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	w.scenario = drawScenario(w.chance, opts.Replicas)
 	if opts.Offices {
 		w.drawOffices(w.chance)
+	}
+	if w.Trucks = opts.Trucks; w.Trucks {
+		w.Camps, w.Laptops = pick(w.chance, 2, 5, 14), 0
 	}
 	if opts.Thief {
 		w.Laptops++

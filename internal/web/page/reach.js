@@ -23,10 +23,12 @@ export const radioWords = (status) => (status?.out_of_touch_s && !user.dispatche
  * darkSites names the sites that are out of touch, or returns ''. Only an office server knows of any.
  * @param {Status} status
  */
-export function darkSites({ sites }) {
+export function darkSites({ sites, lone }) {
   const dark = (sites ?? []).filter(isDark);
   const words = dark.map(({ site, heard, silent_s: silent }) => `${site} ${heard ? `for ${duration(silent)}` : 'yet'}`);
-  return dark.length ? `There has been no word from ${list(words)}` : '';
+  const named = lone?.first_silent ?? [];
+  words.push(...(lone && lone.silent > named.length ? [`${lone.silent} of the ${lone.count} lone replicas`] : named));
+  return words.length ? `There has been no word from ${list(words)}` : '';
 }
 
 /**

@@ -7,6 +7,8 @@ import { count, duration } from './words.js';
 // Word of a running machine may be 20 s old.
 const SILENT_S = 45;
 const WAITED_S = 60;
+// Of the lone replicas the server sends so many, and first those that need looking after.
+const LONE_SHOWN = 100;
 
 function siteRow(report) {
   const { site, heard, silent_s: silent, lag, backlog } = report;
@@ -16,9 +18,11 @@ function siteRow(report) {
 }
 
 function office(status) {
+  const { lone } = status;
   return table(['Site', 'Last contact', 'Behind by', 'Waiting there'], [
     row(false, status.site, 'Here', count(Math.max(0, status.horizon - status.commit), 'commit'), count(status.tentative, 'update')),
     (status.sites ?? []).map(siteRow),
+    lone ? row(false, count(lone.count, 'lone replica'), `${lone.count - lone.silent} in touch`, 'see below', count(lone.backlog, 'update')) : [],
   ]);
 }
 
@@ -41,39 +45,44 @@ function camp({ links }) {
 }
 
 // machines lists first those that need looking after.
-function machines(replicas, { level, sites = [] }) {
+function machines(replicas, { level, sites = [] }, leftOut) {
   const dark = new Set(sites.filter(isDark).map(({ site }) => site));
-  const troubles = ({ site, silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
-    ({ silent: silent > SILENT_S || dark.has(site), waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
+  const troubles = ({ site, lone, silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
+    ({ silent: (silent > SILENT_S || dark.has(site)) && (!lone || tentative > 0), waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
   const troubled = (replica) => Object.values(troubles(replica)).includes(true);
   const line = (replica) => {
     const { silent, waited, old } = troubles(replica);
     if (!replica.version) return row(silent, replica.name, replica.site, 'unknown', `${duration(replica.silent_s)} ago`, 'unknown', 'unknown');
     return row(troubled(replica), replica.name, replica.site, replica.version + (old ? ' (! too old)' : ''),
-      silent ? `! ${duration(replica.silent_s)} ago` : 'In touch', count(replica.lag, 'commit'),
+      silent || replica.silent_s > SILENT_S ? `${silent ? '! ' : ''}${duration(replica.silent_s)} ago` : 'In touch', count(replica.lag, 'commit'),
       count(replica.tentative, 'update') + (waited ? `, ! for ${duration(replica.waited_s)}` : ''));
   };
   const worries = replicas.filter(troubled);
   return [
-    h('h3', {}, `${count(replicas.length, 'machine')}${worries.length ? `, ${worries.length} to look after` : ''}`),
+    h('h3', {}, `${count(replicas.length + leftOut, 'machine')}${worries.length ? `, ${worries.length} to look after` : ''}`),
     table(['Machine', 'Site', 'Release', 'Last contact', 'Behind by', 'Waiting there'], [...worries, ...replicas.filter((r) => !troubled(r))].map(line)),
+    leftOut ? h('p', { class: 'quiet' }, `This leaves out ${count(leftOut, 'lone replica')}. To see one, type a part of its name above.`) : [],
   ];
 }
 
 async function load() {
   const status = await get('/v1/status');
-  return { status, ...(status.role === 'voter' && await get('/v1/replicas')) };
+  const narrow = status.lone && { lone_limit: LONE_SHOWN, find: $('#site-find').value.trim() };
+  return { status, ...(status.role === 'voter' && await get('/v1/replicas', narrow)) };
 }
 
-function draw({ status, replicas }) {
+function draw({ status, replicas, left_out: leftOut = 0 }) {
+  $('#site-find').parentElement.hidden = !status.lone;
   const content = h('div', {},
     h('h3', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
     h('p', { class: 'quiet' }, status.stalled ? 'Nothing becomes final here. Bookings are kept, and stay tentative.' : 'It is the server that makes bookings final.'),
     status.stalled && h('details', {}, h('summary', {}, 'For an operator'), h('p', {}, `${status.stalled.replace(/\.$/, '')}.`)),
     replicas ? office(status) : camp(status),
     group(status),
-    replicas && machines(replicas, status));
+    replicas && machines(replicas, status, leftOut));
   fill($('#site-table'), content.textContent, content);
 }
 
 export const refreshSites = latest(load, draw, excuse($('#site-table')));
+
+$('#site-find').addEventListener('input', () => refreshSites());

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/internal/enrol"
+	"emberline/internal/exchange"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// roleLone is what people call a laptop that is a site by itself.
+const roleLone = "lone"
+
+// A knownFleet is what the running replica says of the others.
+type knownFleet struct {
+	err        error           // if it could not be asked
+	live, lone map[string]bool // by name, those that are not revoked
+	sites      map[string]bool // of camps and offices, in lower case
+	releases   map[string]string
+}
+
+func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
+	patience := 2 * time.Second
+	if c.Role == roleLone {
+		patience = 30 * time.Second // it can't do without the answer
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	f := knownFleet{live: map[string]bool{}, lone: map[string]bool{}, sites: map[string]bool{}, releases: map[string]string{}}
+	d, err := (&clientFlags{URL: c.URL}).open(h)
+	if err != nil {
+		return knownFleet{err: err}
+	}
+	keys, errKeys := d.Keys(ctx)
+	for _, k := range keys {
+		if !k.Revoked {
+			f.live[k.Name] = true
+		}
+	}
+	census, err := d.Replicas(ctx)
+	for _, r := range census.Replicas {
+		if f.releases[r.Name] = r.Version; r.Lone {
+			f.live[r.Name], f.lone[r.Name] = true, true
+		} else {
+			f.sites[strings.ToLower(r.Site)] = true
+		}
+	}
+	f.err = errors.Join(errKeys, err)
+	return f
+}
+
+// inviteLone prints one code, or for several names a table of them.
+func (c *inviteCmd) inviteLone(inviter *enrol.Inviter, known func() knownFleet) error {
+	names, err := c.loneNames()
+	if err != nil {
+		return exitError{exitInvalid, fmt.Errorf("nobody was invited: %w", err)}
+	}
+	if !slices.Contains(inviter.Voters, inviter.Identity.Name) {
+		return exitError{exitInvalid, errors.New("invite lone replicas at a voter that has the cluster's authority")}
+	}
+	fleet := known()
+	if fleet.err != nil {
+		return fmt.Errorf("this voter must be serving, to say which names are free: %w", fleet.err)
+	}
+	if err := fleet.admit(names, inviter.Voters); err != nil {
+		return exitError{exitInvalid, fmt.Errorf("nobody was invited: %w", err)}
+	}
+	offers := make([]enrol.Offer, len(names))
+	for i, name := range names {
+		offers[i] = enrol.Offer{Subject: trust.Lone(name), Replaces: c.Replace}
+	}
+	addr := c.advertised(c.Join)
+	codes, err := inviter.InviteAll(offers, addr, c.Expires)
+	if err != nil {
+		return fmt.Errorf("nobody was invited: %w", err)
+	}
+	if len(names) == 1 && c.From == "" {
+		fmt.Fprintf(os.Stderr, "This enrols the lone replica %s, once, within %v. This replica must be serving at %s.\nOn the new machine, run `emberline join` with:\n", names[0], c.Expires, addr)
+		_, err = fmt.Println(codes[0].Text())
+		return err
+	}
+	texts := make([]string, len(codes))
+	for i, code := range codes {
+		texts[i] = code.Text()
+	}
+	fmt.Fprintf(os.Stderr, "These enrol %d lone replicas, from %s to %s, once each, within %v. This replica must be serving at %s.\nOn each machine, run `emberline join` with its own code, and keep the table secret.\n",
+		len(names), names[0], names[len(names)-1], c.Expires, addr)
+	return exchange.WriteCodes(os.Stdout, names, texts)
+}
+
+func (c *inviteCmd) loneNames() (names []string, err error) {
+	seen := map[string]string{}
+	add := func(name string) error {
+		switch first, twice := seen[strings.ToLower(name)]; {
+		case !trust.IsName(name) || strings.Contains(name, "@"):
+			return fmt.Errorf("%.80q can't be a name: use 1 to 64 letters, digits, dots, dashes and underscores", name)
+		case twice:
+			return fmt.Errorf("%s is given twice, the first time as %s", name, first)
+		case len(names) == wire.MembersMax:
+			return enrol.ErrFull
+		}
+		seen[strings.ToLower(name)], names = name, append(names, name)
+		return nil
+	}
+	switch {
+	case c.Count != 1 || (c.From == "") == (len(c.Names) == 0):
+		return nil, errors.New("give either --from, or names or a pattern such as t{001..600}, and no --count")
+	case c.From != "":
+		var file io.ReadCloser = os.Stdin
+		if c.From != "-" {
+			if file, err = os.Open(c.From); err != nil {
+				return nil, err
+			}
+			defer file.Close()
+		}
+		err = exchange.ReadTrucks(file, add)
+	}
+	for _, pattern := range c.Names {
+		expanded, err := enrol.Expand(pattern)
+		for i := 0; err == nil && i < len(expanded); i++ {
+			err = add(expanded[i])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return names, err
+}
+
+// admit says why some lone replicas can't be added, if so.
+func (f knownFleet) admit(names, voters []string) error {
+	// Those keep track of only 1,024 sites, and a force at one would not hear from the others of their lone replicas.
+	if old := slices.DeleteFunc(slices.Clone(voters), func(v string) bool { return f.releases[v] != "" && !strings.HasPrefix(f.releases[v], "0.3.") }); len(old) > 0 {
+		return fmt.Errorf("lone replicas need release 0.4.0 or later at every voter; upgrade and start %s first", strings.Join(old, " and "))
+	}
+	count := len(f.live)
+	for name := range f.releases {
+		if !f.live[name] {
+			count++
+		}
+	}
+	for _, name := range names {
+		if _, listed := f.releases[name]; f.sites[strings.ToLower(name)] {
+			return fmt.Errorf("%s is the name of a camp or an office, and a lone replica's name is also that of its site", name)
+		} else if listed && !f.lone[name] {
+			return fmt.Errorf("%s is the name of a server", name)
+		} else if !f.live[name] {
+			count++
+		}
+	}
+	if count > wire.MembersMax {
+		return fmt.Errorf("these would make %d, and %w", count, enrol.ErrFull)
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/commit"
+	"emberline/internal/wire"
+)
+
+func truck(n int) wire.Member {
+	name := fmt.Sprintf("t%05d", n)
+	return wire.Member{Name: name, Site: name, Role: wire.Laptop}
+}
+
+func (g *rig) loneSites() []commit.Lone { return host{g.voter}.LoneSites() }
+
+func TestALoneReplicaIsNoArbiterAndIsRememberedThroughARestart(t *testing.T) {
+	g := newVoterAmong(t)
+	on, off := g.hear(truck(1), wire.Status{Hops: 3}), g.hear(truck(2), wire.Status{Hops: 3, Waiting: 7})
+	g.pass(2*loneLinksRound, func() { g.say(on, wire.Status{Hops: 3}); g.say(off, wire.Status{Hops: 3, Waiting: 7}) })
+	g.drop(off)
+	g.pass(LoneSilentAfter+time.Second, func() { g.say(on, wire.Status{Hops: 3}) })
+	o := g.report().Overview()
+	if got := o.Lone; got.Count != 2 || got.Silent != 1 || got.Waiting != 7 || !slices.Equal(got.FirstSilent, []string{"t00002"}) || len(o.Sites) != 0 {
+		t.Errorf("the overview has %+v and the sites %+v", got, o.Sites)
+	}
+	if s := g.report().Status(); s.LoneLinks != 1 || len(s.Links) != 0 || len(g.voter.group.Camps().Contacts()) != 0 {
+		t.Errorf("it has the links %+v, %d lone ones, and the arbiters %v", s.Links, s.LoneLinks, g.voter.group.Camps().Contacts())
+	}
+	if got := g.loneSites(); !slices.Equal(got, []commit.Lone{{Name: "t00001", Heard: true}, {Name: "t00002"}}) {
+		t.Errorf("a force would go by %+v", got)
+	}
+	g.hear(truck(3), wire.Status{Hops: 3})
+	g.work()
+	g.restart()
+	if got := g.loneSites(); !slices.Equal(got, []commit.Lone{{Name: "t00001"}, {Name: "t00002"}, {Name: "t00003"}}) {
+		t.Errorf("after a restart, a force would go by %+v", got)
+	}
+}
+
+func TestNobodySpeaksForALoneReplicaButItselfAndTheVoters(t *testing.T) {
+	g := newVoterAmong(t)
+	g.drop(g.hear(truck(1), wire.Status{Hops: 3}))
+	g.pass(time.Minute, nil)
+	thief := g.greeted(wire.Member{Name: "thief", Site: "t00001", Role: wire.Laptop})
+	g.say(thief, wire.Census{{Name: "t00001", Role: wire.Laptop, Linked: true}})
+	server := g.greeted(wire.Member{Name: "server", Site: "ridge", Role: wire.Camp})
+	g.say(server, wire.Census{{Name: "t00001", Role: wire.Laptop, Linked: true}, {Name: "t00002", Site: "t00002", Role: wire.Laptop}})
+	g.pass(2*reportEvery, func() { g.say(thief, wire.Status{Hops: 3}) })
+	if got := g.loneSites(); !slices.Equal(got, []commit.Lone{{Name: "t00001"}}) || g.report().Overview().Lone.Silent != 1 {
+		t.Errorf("a force would go by %+v", got)
+	}
+	if slices.ContainsFunc((host{g.voter}).Sites(), func(s commit.Site) bool { return s.Name == "t00001" && s.Heard }) {
+		t.Error("another laptop has spoken for its site")
+	}
+}
+
+func reportsOfTrucks(n int) (reports wire.Census) {
+	for i := range n {
+		reports = append(reports, wire.Report{Name: truck(i).Name, Site: truck(i).Site, Role: wire.Laptop, Release: "1", Ago: time.Hour})
+	}
+	return reports
+}
+
+func TestVotersTellEachOtherOfTheMostLoneReplicasAFewAtATime(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	g.say(g.hear(wire.Member{Name: "east", Site: "office-2", Role: wire.Voter}, wire.Status{Hops: 3}), reportsOfTrucks(wire.MembersMax+1))
+	west, told := g.hear(wire.Member{Name: "west", Site: "office-3", Role: wire.Voter}, wire.Status{Hops: 3}), map[string]bool{}
+	listen := func() (count int) {
+		for _, m := range g.sent(west) {
+			reports, _ := m.(wire.Census)
+			for _, r := range reports {
+				if r.Lone() {
+					told[r.Name], count = true, count+1
+				}
+			}
+		}
+		return count
+	}
+	if listen(); len(told) != wire.MembersMax {
+		t.Errorf("a voter that has just linked is told of %d", len(told))
+	}
+	clear(told)
+	g.pass(censusEveryFar+2*reportEvery, func() {
+		if g.say(west, wire.Status{Hops: 3}); listen() > loneToldMax {
+			t.Fatal("one tick has told of too many")
+		}
+	})
+	if len(told) != wire.MembersMax {
+		t.Errorf("in a round it is told again of %d", len(told))
+	}
+}
+
+func TestEveryIndexHasOneTurnInARound(t *testing.T) {
+	for _, n := range []int{0, 1, 7, 16_384} {
+		turns := make([]int, n)
+		for at := time.Hour; at < time.Hour+loneLinksRound; at += 50 * time.Millisecond {
+			for i := range turnsIn(at, at+50*time.Millisecond, loneLinksRound, n) {
+				turns[i]++
+			}
+		}
+		if slices.ContainsFunc(turns, func(count int) bool { return count != 1 }) || len(slices.Collect(turnsIn(0, time.Hour, loneLinksRound, n))) != n {
+			t.Errorf("among %d, some have not had exactly one turn", n)
+		}
+	}
+}
+
+func BenchmarkLoneCensus(b *testing.B) {
+	g := newVoterAmong(b, "east", "west")
+	g.say(g.hear(wire.Member{Name: "east", Site: "office-2", Role: wire.Voter}, wire.Status{Hops: 3}), reportsOfTrucks(wire.MembersMax))
+	for name, do := range map[string]func(){
+		"overview": func() { g.report().Overview() }, "replicas": func() { g.report().Replicas() }, "force": func() { g.loneSites() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				do()
+			}
+		})
+	}
+}
