@@ -133,7 +133,7 @@ func (f *follower) countedKey(client term, counter uint64) key {
 		}
 	}
 	var l idLookup
-	f.text = f.from.appendCounted(f.text[:0], client, counter)
+	f.text = f.from.glossary.appendCounted(f.text[:0], client, counter)
 	l.begin(frozen(f.text))
 	l.number, l.hasPages = m.number-1, m.number != 0
 	k := ids.finish(&l)

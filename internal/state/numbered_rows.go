@@ -192,11 +192,15 @@ func (r *rowsReader) skipText() uint32 {
 	return r.used
 }
 
-// skipSpelling takes the text of any id if the result is whole, and otherwise only that of one without a counter.
 func (r *rowsReader) skipSpelling(c *numberedCommit) bool {
 	from := r.used
 	to := r.skipText()
-	return !r.in.failed() && (isSpelling(r.text(from, to)) || c.has(formWhole) && strings.HasPrefix(r.text(from, to), otherMark))
+	return !r.in.failed() && c.maySpell(r.text(from, to))
+}
+
+// maySpell takes the text of any id if the result is whole, and otherwise only that of one without a counter.
+func (s *shape) maySpell(text string) bool {
+	return isSpelling(text) || s.has(formWhole) && strings.HasPrefix(text, otherMark)
 }
 
 func (r *rowsReader) term(kind termKind) term { return term(r.in.checked(r.in.next(), r.limits[kind])) }

@@ -14,7 +14,7 @@ func (n *Numbered) AppendID(b []byte, i int) []byte { return n.appendID(b, &n.co
 
 func (n *Numbered) appendID(b []byte, c *numberedCommit) []byte {
 	if c.has(formCounted) {
-		return n.appendCounted(b, c.client, c.counter)
+		return n.glossary.appendCounted(b, c.client, c.counter)
 	}
 	return appendSpelled(b, n.text(c.id, c.booking))
 }
@@ -22,16 +22,16 @@ func (n *Numbered) appendID(b []byte, c *numberedCommit) []byte {
 // appendBooking appends the id of the booking whose row a commit has.
 func (n *Numbered) appendBooking(b []byte, c *numberedCommit) []byte {
 	if c.has(formCountedTarget) {
-		return n.appendCounted(b, c.target, c.targetCounter)
+		return n.glossary.appendCounted(b, c.target, c.targetCounter)
 	} else if c.has(formTarget) {
 		return appendSpelled(b, n.text(c.booking, c.tail))
 	}
 	return n.appendID(b, c)
 }
 
-func (n *Numbered) appendCounted(b []byte, client term, counter uint64) []byte {
-	span := n.glossary.terms[clientTerm][client]
-	if b = append(appendPiece(b, n.glossary.definitions[span>>8:], int(span&0xff)), ':'); counter >= 1e8 {
+func (g *Glossary) appendCounted(b []byte, client term, counter uint64) []byte {
+	span := g.terms[clientTerm][client]
+	if b = append(appendPiece(b, g.definitions[span>>8:], int(span&0xff)), ':'); counter >= 1e8 {
 		return strconv.AppendUint(b, counter, 10)
 	}
 	// Each step halves the groups of digits within one word, with the first digit lowest.

@@ -6,7 +6,6 @@ import "hash/maphash"
 type Numberer struct {
 	glossary Glossary
 	latest   *Glossary // a copy, which others may keep
-	editions uint32    // that it has begun
 	numbers  [termKinds]termIndex
 	shapes   [256]knownShape // by a hash
 	crowded  bool            // the glossary has room only for commits that are left whole
@@ -15,23 +14,11 @@ type Numberer struct {
 
 type knownShape struct {
 	shape
-	memo Memo
+	term term
 }
 
 // NumberedMax is the most commits that are numbered at a time.
 const NumberedMax = 4096
-
-// A Memo is where one Numberer notes the number of one text, so that it need not look that up again. Its zero value says nothing.
-type Memo uint32
-
-// Memos are those that a caller has for the names of a commit, and of the booking's row that comes first in it. Any may be missing.
-type Memos struct {
-	Stream, Client, Author, Given *Memo
-	Target, Crew, Incident        *Memo // the first is for the booking's CLIENT
-	Resources                     []*Memo
-}
-
-var noMemos Memos
 
 // Number fills n with some commits.
 func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Position, id, result string)) {
@@ -39,15 +26,15 @@ func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Positio
 	nr.fetchFor(count)
 	for i := range count {
 		at, id, result := entry(i)
-		nr.AddText(n, at, id, result)
+		nr.addText(n, at, id, result)
 	}
 	nr.End(n)
 }
 
 // Begin empties n, so that up to NumberedMax commits can be added.
 func (nr *Numberer) Begin(n *Numbered) {
-	if nr.editions == 0 || nr.crowded {
-		*nr = Numberer{glossary: Glossary{edition: new(Edition)}, editions: nr.editions + 1}
+	if nr.glossary.edition == nil || nr.crowded {
+		*nr = Numberer{glossary: Glossary{edition: new(Edition)}}
 	}
 	n.reset(nil)
 }
@@ -60,28 +47,16 @@ func (nr *Numberer) End(n *Numbered) {
 	n.glossary = nr.latest
 }
 
-// AddText adds a commit whose result is a row.
-func (nr *Numberer) AddText(n *Numbered, at Position, id, result string) {
+// addText adds a commit whose result is a row.
+func (nr *Numberer) addText(n *Numbered, at Position, id, result string) {
 	in := ReadRow(result)
-	c := nr.open(&in, n, at, id, &noMemos)
+	c := nr.open(&in, n, at, id)
 	nr.takeApart(n, c, &in)
 	if c.rest = uint32(len(n.texts)); in.Rest() != "" {
 		n.texts = append(n.texts, in.Rest()...)
 	}
 	if !nr.close(&in, n, c) {
 		nr.addWhole(n, at, id, result)
-	}
-}
-
-// Add does what AddText would do with the row of r, without making that.
-func (nr *Numberer) Add(n *Numbered, at Position, id string, r *Result, memos *Memos) {
-	var in RowReader // only its failure counts
-	c := nr.open(&in, n, at, id, memos)
-	if in.Require(!r.Old && len(r.Effects) > 0 && len(r.Effects) < 0x80 && r.Need < NeedsMax); !in.failed {
-		nr.takeDecoded(n, c, &in, r, memos)
-	}
-	if !nr.close(&in, n, c) {
-		nr.AddText(n, at, id, r.Encode())
 	}
 }
 
@@ -98,29 +73,8 @@ func (nr *Numberer) fetchFor(count int) {
 	sendAll(&q, nr.glossary.definitions)
 }
 
-// A memo has an edition's number, then a kind, and then a term.
-func (nr *Numberer) memoOf(kind termKind) Memo {
-	return Memo(1<<31 | nr.editions<<(termBits+3) | uint32(kind)<<termBits)
-}
-
-// recall reports whether a memo, which may be nil, has a term of this kind and edition.
-func (nr *Numberer) recall(kind termKind, memo *Memo) (term, bool) {
-	if memo == nil {
-		return 0, false
-	}
-	n := *memo ^ nr.memoOf(kind)
-	return term(n), n < termsMax
-}
-
 // term makes the reader fail if the text can't be one.
-func (nr *Numberer) term(in *RowReader, kind termKind, text string, memo *Memo) term {
-	if n, ok := nr.recall(kind, memo); ok {
-		return n
-	}
-	return nr.lookUp(in, kind, text, memo)
-}
-
-func (nr *Numberer) lookUp(in *RowReader, kind termKind, text string, memo *Memo) term {
+func (nr *Numberer) term(in *RowReader, kind termKind, text string) term {
 	const wholeBytes = 16 // more than a stream's definition, which is all that most commits need if they are left whole
 	g, index := &nr.glossary, &nr.numbers[kind]
 	if len(*index) < 2*len(g.terms[kind])+2 {
@@ -135,9 +89,6 @@ func (nr *Numberer) lookUp(in *RowReader, kind termKind, text string, memo *Memo
 		n := len(g.terms[kind]) - 1
 		*place = check | uint64(g.terms[kind][n])<<16 | uint64(n)
 		nr.crowded = nr.crowded || n >= termsMax-NumberedMax-1 || len(g.definitions) > GlossaryBytesMax-NumberedMax*wholeBytes
-	}
-	if memo != nil {
-		*memo = nr.memoOf(kind) | Memo(term(*place))
 	}
 	return term(*place)
 }
@@ -165,28 +116,26 @@ func (x *termIndex) grow(g *Glossary, kind termKind) {
 }
 
 // open begins a commit with its id and its stream.
-func (nr *Numberer) open(in *RowReader, n *Numbered, at Position, id string, memos *Memos) *numberedCommit {
+func (nr *Numberer) open(in *RowReader, n *Numbered, at Position, id string) *numberedCommit {
 	n.commits = append(n.commits, numberedCommit{})
 	c := &n.commits[len(n.commits)-1]
 	c.seq, c.firstSlot, c.firstLine, c.id = at.Seq, uint32(len(n.slots)), uint32(len(n.lines)), uint32(len(n.texts))
 	if client, counter, counted := splitID(id); counted {
-		c.counter, c.form, c.client = counter, formCounted, nr.term(in, clientTerm, client, memos.Client)
+		c.counter, c.form, c.client = counter, formCounted, nr.term(in, clientTerm, client)
 	} else {
 		n.texts = appendSpelling(n.texts, id)
 	}
-	c.stream = nr.stream(at.Stream, memos.Stream)
+	c.stream = nr.stream(at.Stream)
 	c.booking, c.tail, c.rest = uint32(len(n.texts)), uint32(len(n.texts)), uint32(len(n.texts))
 	return c
 }
 
-func (nr *Numberer) stream(stream uint64, memo *Memo) term {
-	n, ok := nr.recall(streamTerm, memo)
-	if !ok {
-		var in RowReader
-		nr.scratch = little.AppendUint64(nr.scratch[:0], stream)
-		if n = nr.lookUp(&in, streamTerm, frozen(nr.scratch), memo); in.failed {
-			panic("state: more than NumberedMax commits are numbered at a time")
-		}
+func (nr *Numberer) stream(stream uint64) term {
+	var in RowReader
+	nr.scratch = little.AppendUint64(nr.scratch[:0], stream)
+	n := nr.term(&in, streamTerm, frozen(nr.scratch))
+	if in.failed {
+		panic("state: more than NumberedMax commits are numbered at a time")
 	}
 	return n
 }
@@ -199,13 +148,11 @@ func (nr *Numberer) close(in *RowReader, n *Numbered, c *numberedCommit) bool {
 	in.Require(c.has(formWhole) || c.end-c.id <= partedTextsMax)
 	bytes := c.shape.bytes()
 	known := &nr.shapes[(little.Uint64(bytes[:])+uint64(c.form)<<12)*0x9e3779b97f4a7c15>>56]
-	if known.shape != c.shape {
-		*known = knownShape{shape: c.shape}
-	}
-	var ok bool
-	if c.shapeTerm, ok = nr.recall(shapeTerm, &known.memo); !ok {
+	if c.shapeTerm = known.term; known.shape != c.shape { // no sound one is zero
 		nr.scratch = append(nr.scratch[:0], bytes[:]...)
-		c.shapeTerm = nr.lookUp(in, shapeTerm, frozen(nr.scratch), &known.memo)
+		if c.shapeTerm = nr.term(in, shapeTerm, frozen(nr.scratch)); !in.failed {
+			*known = knownShape{c.shape, c.shapeTerm}
+		}
 	}
 	if in.failed {
 		n.commits, n.slots, n.lines, n.texts = n.commits[:len(n.commits)-1], n.slots[:c.firstSlot], n.lines[:c.firstLine], n.texts[:c.id]
@@ -216,7 +163,7 @@ func (nr *Numberer) close(in *RowReader, n *Numbered, c *numberedCommit) bool {
 // addWhole adds a commit that can't be taken apart. It needs hardly any terms.
 func (nr *Numberer) addWhole(n *Numbered, at Position, id, result string) {
 	var in RowReader
-	c := nr.open(&in, n, at, id, &noMemos)
+	c := nr.open(&in, n, at, id)
 	if in.failed { // its CLIENT is no term
 		in, c.counter, c.form, n.texts = RowReader{}, 0, 0, appendSpelling(n.texts, id)
 		c.booking, c.tail, c.rest = uint32(len(n.texts)), uint32(len(n.texts)), uint32(len(n.texts))
@@ -232,10 +179,10 @@ const partedTextsMax = 4 << 10
 func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) {
 	c.outcome, c.cause, c.flags = Outcome(in.Byte()), Cause(in.Byte()), in.Byte()
 	in.Require(c.flags&resultTimed != 0)
-	if c.author, c.at = nr.term(in, authorTerm, in.Text(), nil), in.Uint32(); c.flags&resultGiven != 0 {
+	if c.author, c.at = nr.term(in, authorTerm, in.Text()), in.Uint32(); c.flags&resultGiven != 0 {
 		from := in.at
 		_, _ = in.Text(), in.Text()
-		c.given = nr.term(in, givenTerm, in.row[from:in.at], nil)
+		c.given = nr.term(in, givenTerm, in.row[from:in.at])
 	}
 	c.effects = in.Byte()
 	kind, fields := EffectKind(in.Byte()), ReadRow(in.Text())
@@ -243,7 +190,7 @@ func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) {
 	case PutBooking:
 		nr.takeRowApart(n, c, &fields)
 	case PutResource:
-		c.form, c.target = c.form|formPut, nr.term(&fields, resourceTerm, fields.Text(), nil)
+		c.form, c.target = c.form|formPut, nr.term(&fields, resourceTerm, fields.Text())
 	default:
 		fields.Require(false)
 	}
@@ -263,73 +210,26 @@ func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) {
 
 func (nr *Numberer) takeRowApart(n *Numbered, c *numberedCommit, in *RowReader) {
 	c.row = in.Byte()
-	nr.takeTarget(n, c, in, in.Text(), nil)
+	nr.takeTarget(n, c, in, in.Text())
 	c.slots = byte(in.Count(SlotsMax))
 	for range c.slots {
-		s := numberedSlot{resource: nr.term(in, resourceTerm, in.Text(), nil)}
+		s := numberedSlot{resource: nr.term(in, resourceTerm, in.Text())}
 		s.Start = Minute(in.Uint32())
 		s.End, s.choice = s.Start+Minute(in.Uint32()), uint8(in.Count(ChoiceMax))
 		in.Require(s.Start < s.End && s.End <= MinuteMax)
 		n.slots = append(n.slots, s)
 	}
-	c.crew = nr.term(in, crewTerm, in.Text(), nil)
-	c.incident = nr.term(in, incidentTerm, in.Text(), nil)
+	c.crew = nr.term(in, crewTerm, in.Text())
+	c.incident = nr.term(in, incidentTerm, in.Text())
 }
 
-func (nr *Numberer) takeTarget(n *Numbered, c *numberedCommit, in *RowReader, booking string, memo *Memo) {
+func (nr *Numberer) takeTarget(n *Numbered, c *numberedCommit, in *RowReader, booking string) {
 	if booking == "" {
 		return
 	} else if client, counter, counted := splitID(booking); counted {
-		c.form, c.target, c.targetCounter = c.form|formTarget|formCountedTarget, nr.term(in, clientTerm, client, memo), counter
+		c.form, c.target, c.targetCounter = c.form|formTarget|formCountedTarget, nr.term(in, clientTerm, client), counter
 	} else {
 		c.form, n.texts = c.form|formTarget, appendSpelling(n.texts, booking)
 		c.tail = uint32(len(n.texts))
-	}
-}
-
-// takeDecoded is takeApart for a result with effects, which it reads to the end.
-func (nr *Numberer) takeDecoded(n *Numbered, c *numberedCommit, in *RowReader, r *Result, memos *Memos) {
-	c.outcome, c.cause, c.flags, c.effects = r.Outcome, r.Cause, r.Need|r.flags(), byte(len(r.Effects))
-	if c.author, c.at = nr.term(in, authorTerm, r.By, memos.Author), r.At; c.flags&resultGiven != 0 {
-		var ok bool
-		if c.given, ok = nr.recall(givenTerm, memos.Given); !ok {
-			nr.scratch = appendCredentials(nr.scratch[:0], r.Given)
-			c.given = nr.lookUp(in, givenTerm, frozen(nr.scratch), memos.Given)
-		}
-	}
-	e, rest := &r.Effects[0], r.Effects[1:]
-	switch e.Kind {
-	case PutBooking:
-		nr.takeDecodedRow(n, c, in, e, memos)
-	case PutResource:
-		c.form, c.target = c.form|formPut|formTail, nr.term(in, resourceTerm, e.Resource.ID, nil)
-		n.texts = appendResourceFields(n.texts, &e.Resource)
-	default:
-		in.Require(false)
-	}
-	if len(rest) > 0 && rest[0].Kind == Order {
-		in.Require(len(rest[0].Lines) <= LinesMax)
-		c.form, c.parts, c.lines = c.form|formOrder, rest[0].Parts, byte(len(rest[0].Lines))
-		n.lines, rest = append(n.lines, rest[0].Lines...), rest[1:]
-	}
-	c.rest = uint32(len(n.texts))
-	n.texts = append(appendEffects(n.texts, rest), r.Attributes...)
-}
-
-func (nr *Numberer) takeDecodedRow(n *Numbered, c *numberedCommit, in *RowReader, e *Effect, memos *Memos) {
-	nr.takeTarget(n, c, in, e.Booking, memos.Target)
-	in.Require(len(e.Slots) <= SlotsMax && e.Status <= StatusRefused)
-	c.row, c.slots = e.rowFlags(), byte(len(e.Slots))
-	for i, s := range e.Slots {
-		var memo *Memo
-		if i < len(memos.Resources) {
-			memo = memos.Resources[i]
-		}
-		in.Require(s.Start < s.End && s.End <= MinuteMax && uint(s.Choice) <= ChoiceMax)
-		n.slots = append(n.slots, numberedSlot{s.Window, nr.term(in, resourceTerm, s.Resource, memo), uint8(s.Choice)})
-	}
-	c.crew, c.incident = nr.term(in, crewTerm, e.Crew, memos.Crew), nr.term(in, incidentTerm, e.Incident, memos.Incident)
-	if e.Note != "" || c.row >= rowRare {
-		c.form, n.texts = c.form|formTail, e.appendRowTail(n.texts)
 	}
 }

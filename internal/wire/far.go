@@ -5,12 +5,13 @@ import (
 	"iter"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/wire/column"
 )
 
 // A frame of columns is its kind and the Version, for commits the block's first CSN,
-// digest and seal, for receipts their numbers and seal, and then what package column makes of the entries.
+// digest and seal, for receipts their numbers and seal, and then what package column or package pattern makes of the entries.
 
 // Pair joins the two coders at one end of a connection, before either is used. Where both ends have
 // done so, the results of a backlog are coded against its requests.
@@ -34,7 +35,7 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 		return e.columns.AppendWrites([]byte{byte(kindColumnWrites), Version}, m)
 	case Commits:
 		if m.Packed == nil && m.Requests == nil {
-			return e.columnCommits(m.Block)
+			return e.farCommits(m.Block)
 		}
 	case Receipts:
 		if m.Packed == nil {
@@ -49,18 +50,42 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 	return nil, false
 }
 
-func (e *Encoder) columnCommits(b bayou.Block) ([]byte, bool) {
-	frame, entries := []byte{byte(kindColumnCommits), Version}, e.ahead.leaveOut(b)
-	if leftOut := len(b.Entries) - len(entries); leftOut > 0 {
-		frame = binary.AppendUvarint([]byte{byte(kindColumnCommitsLess), Version}, uint64(leftOut))
+// farCommits codes a block as patterns, which take the least time. Only columns can leave out receipts, and code results against their requests.
+func (e *Encoder) farCommits(b bayou.Block) (frame []byte, ok bool) {
+	entries := e.ahead.leaveOut(b)
+	leftOut := len(b.Entries) - len(entries)
+	if e.Link != release.Link031 && leftOut == 0 && len(entries) > 0 && !isOld(b) && !e.columns.Received.HasAny(b.Tips) {
+		frame, ok = e.patterns.Append(appendFarHead([]byte{byte(kindPatternCommits), Version}, b), b)
 	}
-	frame = binary.AppendUvarint(frame, uint64(b.First))
-	frame, ok := e.columns.AppendEntries(b.Seal.Append(append(frame, b.Digest[:]...)), entries)
+	if !ok {
+		if frame = []byte{byte(kindColumnCommits), Version}; leftOut > 0 {
+			frame = binary.AppendUvarint([]byte{byte(kindColumnCommitsLess), Version}, uint64(leftOut))
+		}
+		frame, ok = e.columns.AppendEntries(appendFarHead(frame, b), entries)
+	}
 	if ok {
 		e.ahead.dropUpTo(b.Last())
 		e.columns.Received.Forget(namesIn(b))
 	}
 	return frame, ok
+}
+
+// isOld reports whether a block's results are mostly of releases before 0.3.0, which can't be numbered.
+func isOld(b bayou.Block) bool { return state.IsOld(b.Entries[len(b.Entries)/2].Result) }
+
+func appendFarHead(frame []byte, b bayou.Block) []byte {
+	return b.Seal.Append(append(binary.AppendUvarint(frame, uint64(b.First)), b.Digest[:]...))
+}
+
+// cutFarHead is the inverse of appendFarHead. The block has a loan.
+func cutFarHead(body []byte) (b bayou.Block, rest []byte, err error) {
+	first, n := binary.Uvarint(body)
+	if n <= 0 || len(body) < n+len(b.Digest)+bayou.SealSize {
+		return b, nil, errShort
+	}
+	n += copy(b.Digest[:], body[n:])
+	b.First, b.Seal, b.Lent = bayou.CSN(first), bayou.DecodeSeal(body[n:]), loans.Get().(*bayou.Loan)
+	return b, body[n+bayou.SealSize:], nil
 }
 
 func (d *Decoder) columnReceipts(body []byte) (Receipts, error) {
@@ -106,21 +131,47 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 		}
 		body = body[n:]
 	}
-	first, n := binary.Uvarint(body)
-	b := bayou.Block{First: bayou.CSN(first)}
-	if n <= 0 || len(body) < n+len(b.Digest)+bayou.SealSize {
-		return Commits{}, errShort
+	b, body, err := cutFarHead(body)
+	if err == nil {
+		b.Entries, err = columns.Entries(body, b.Lent)
 	}
-	n += copy(b.Digest[:], body[n:])
-	b.Seal, b.Lent = bayou.DecodeSeal(body[n:]), loans.Get().(*bayou.Loan)
-	if body = body[n+bayou.SealSize:]; b.First == d.segmentAt && b.Seal.EndsSegment && leftOut == 0 {
-		err = d.wholeSegment(columns, body, &b)
-	} else if b.Entries, err = columns.Entries(body, b.Lent); err == nil {
+	if err == nil {
 		b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut))
 	}
 	if err != nil {
 		return Commits{}, err
-	} else if b.Seal.EndsSegment {
+	}
+	return d.arrived(b)
+}
+
+// patternCommits gives a whole segment the form in which it is stored and passed on. The texts are spelled from the numbers, so the digest vouches for those.
+func (d *Decoder) patternCommits(body []byte) (Commits, error) {
+	body, err := cutVersion(body)
+	if err != nil {
+		return Commits{}, err
+	}
+	b, body, err := cutFarHead(body)
+	if err == nil {
+		err = d.patterns.Decode(body, b.First, &b.Lent.Numbered)
+	}
+	if err == nil {
+		b.Entries, err = spell(b.Lent)
+	}
+	if err != nil {
+		return Commits{}, err
+	}
+	if numbered, ok := b, false; b.First == d.segmentAt && b.Seal.EndsSegment && len(b.Entries) > 0 {
+		numbered.Numbered, numbered.Glossary = &b.Lent.Numbered, b.Lent.Numbered.Glossary()
+		if numbered.Packed, ok = PackNumbered(numbered); ok {
+			b = numbered
+		}
+	}
+	return d.arrived(b)
+}
+
+// arrived forgets what the connection has kept for some commits.
+func (d *Decoder) arrived(b bayou.Block) (Commits, error) {
+	if b.Seal.EndsSegment {
 		d.segmentAt = b.Last() + 1
 	}
 	d.ahead.dropUpTo(b.Last())
@@ -129,20 +180,4 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 		return Commits{}, err
 	}
 	return Commits{b}, nil
-}
-
-// wholeSegment decodes one into the form in which it is stored and passed on. Its texts are spelled from those numbers, so the digest vouches for them.
-func (d *Decoder) wholeSegment(columns *column.Decoder, body []byte, b *bayou.Block) (err error) {
-	if err = columns.Numbers(body, &d.numberer, b.Lent); err == nil {
-		b.Entries, err = spell(b.Lent)
-	}
-	if err != nil || len(b.Entries) == 0 || state.IsOld(b.Entries[len(b.Entries)/2].Result) { // old results take less room as texts
-		return err
-	}
-	numbered, ok := *b, false
-	numbered.Numbered, numbered.Glossary = &b.Lent.Numbered, b.Lent.Numbered.Glossary()
-	if numbered.Packed, ok = PackNumbered(numbered); ok {
-		*b = numbered
-	}
-	return nil
 }

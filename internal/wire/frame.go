@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
 	"emberline/internal/wire/column"
+	"emberline/internal/wire/pattern"
 )
 
 // Version leads every packed form and every frame of columns, and says how the rest is laid out.
@@ -44,6 +44,7 @@ type Encoder struct {
 	Link uint16
 
 	columns    column.Encoder
+	patterns   pattern.Encoder
 	glossaries glossaries
 	ahead      sentAhead
 }
@@ -121,9 +122,9 @@ func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
 type Decoder struct {
 	columns    column.Decoder
 	glossaries glossaries
-	numberer   state.Numberer
+	patterns   pattern.Decoder
 	segmentAt  bayou.CSN      // where a segment begins, if the last frame of columns has ended one
-	shared     column.Decoder // for the frames of a SharedEncoder
+	shared     column.Decoder // for the columns of a SharedEncoder
 	ahead      sentAhead
 }
 
@@ -210,6 +211,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return d.columnCommits(&d.columns, body, k == kindColumnCommitsLess)
 	case kindSharedCommits:
 		return d.columnCommits(&d.shared, body, false)
+	case kindPatternCommits:
+		return d.patternCommits(body)
 	case kindAsk:
 		have, err := decodeHave(body)
 		return Ask(have), err

@@ -312,6 +312,7 @@ const (
 	kindSharedCommits
 	kindArbitration
 	kindNumberedCommits
+	kindPatternCommits // from link version 4 on
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of

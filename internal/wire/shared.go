@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/wire/pattern"
 )
 
 // Shared is a block that has been coded once for any number of far links. It arrives as Commits.
@@ -38,6 +39,7 @@ func (s *SharedEncoder) Encode(b bayou.Block) Shared {
 
 // pass returns a shared frame, which must not be changed. The connection forgets what it has kept for those commits.
 func (e *Encoder) pass(m Shared) []byte {
+	e.patterns = pattern.Encoder{} // the peer has one model for those
 	e.ahead.dropUpTo(m.Last)
 	e.columns.Received.Forget(slices.Values(m.tips))
 	return m.frame

@@ -35,7 +35,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
 )
 
 const (
@@ -150,7 +149,10 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 
 // Entries is the inverse of Encoder.AppendEntries. It uses the memory of a loan, as far as that goes.
 func (d *Decoder) Entries(message []byte, into *bayou.Loan) ([]bayou.Entry, error) {
-	err := d.readEntries(message, func(m *model, count int) {
+	err := d.read(message, func(m *model, count int) {
+		if !m.isOldFile() && m.flag(colKept.by(1), false) {
+			m.crossed = cmp.Or(d.Sent, new(Crossed))
+		}
 		const usualBytes = 160 // of an entry, with the texts that it is built from
 		own := m.row
 		into.Entries, into.Texts = resize(into.Entries, count), slices.Grow(into.Texts[:0], usualBytes*(count+4))
@@ -164,32 +166,6 @@ func (d *Decoder) Entries(message []byte, into *bayou.Loan) ([]bayou.Entry, erro
 		return nil, err
 	}
 	return into.Entries, nil
-}
-
-// Numbers is Entries for a caller that wants them as numbers. It fills the loan's Numbered, and is quicker
-// than numbering the entries afterwards. A Decoder must always be given the same Numberer.
-func (d *Decoder) Numbers(message []byte, nr *state.Numberer, into *bayou.Loan) error {
-	return d.readEntries(message, func(m *model, count int) {
-		nr.Begin(&into.Numbered)
-		const roomBytes = 2 * parsedBytesMax // for the ids and notes of one entry
-		n, own := &m.entries.numbering, m.row
-		n.by, n.into, into.Texts = nr, &into.Numbered, slices.Grow(into.Texts[:0], roomBytes)
-		for i := 0; i < count && m.err == nil; i++ {
-			m.row = into.Texts
-			m.entries.entry(bayou.Entry{})
-		}
-		n.by, n.into, m.row = nil, nil, own
-		nr.End(&into.Numbered)
-	})
-}
-
-func (d *Decoder) readEntries(message []byte, code func(m *model, count int)) error {
-	return d.read(message, func(m *model, count int) {
-		if !m.isOldFile() && m.flag(colKept.by(1), false) {
-			m.crossed = cmp.Or(d.Sent, new(Crossed))
-		}
-		code(m, count)
-	})
 }
 
 func (d *Decoder) read(message []byte, code func(m *model, count int)) error {

@@ -1,7 +1,6 @@
 package column_test
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,12 +18,17 @@ import (
 	"emberline/internal/state"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
+	"emberline/internal/wire/pattern"
 )
 
 // A link is one direction of a far connection.
 type link struct {
 	encoder wire.Encoder
 	decoder wire.Decoder
+	// Commits go as patterns unless some in their block are replies. These take them all as columns too.
+	columns    column.Encoder
+	uncolumns  column.Decoder
+	unnumbered int // segments, in carryNumbered
 }
 
 // carry checks that messages arrive unchanged, and returns the bytes that they took.
@@ -48,10 +52,22 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("message %d: sent %.300q, got %.300q, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
 		}
+		if c, ok := want.(wire.Commits); ok {
+			l.carryColumns(t, c.Entries)
+		}
 		wire.Release(lent)
 		size += len(frame)
 	}
 	return size
+}
+
+func (l *link) carryColumns(t *testing.T, entries []bayou.Entry) {
+	t.Helper()
+	if message, ok := l.columns.AppendEntries(nil, entries); ok {
+		if got, err := l.uncolumns.Entries(message, new(bayou.Loan)); err != nil || !slices.Equal(got, entries) {
+			t.Fatalf("as columns, sent %.300q, got %.300q, %v", fmt.Sprint(entries), fmt.Sprint(got), err)
+		}
+	}
 }
 
 // mixed returns n writes and then their commits, in messages of a given size.
@@ -78,58 +94,6 @@ func asSegments(entries []bayou.Entry, most int) []wire.Message {
 		messages[i] = c
 	}
 	return messages
-}
-
-// carryNumbered is carry for whole segments. All but the first must arrive as the very bytes that numbering their texts would give.
-func (l *link) carryNumbered(t *testing.T, segments []wire.Message) {
-	t.Helper()
-	l.carry(t, segments[0])
-	var numberer state.Numberer
-	for _, m := range segments[1:] {
-		want := m.(wire.Commits).Block
-		want.Numbered = new(state.Numbered)
-		numberer.Number(want.Numbered, len(want.Entries), want.Entry)
-		packed, _ := wire.PackNumbered(want)
-		m, err := l.decoder.Decode(l.encoder.Encode(m))
-		if err != nil {
-			t.Fatal(err)
-		}
-		got := m.(wire.Commits)
-		if !slices.Equal(got.Entries, want.Entries) || !bytes.Equal(got.Packed, packed) || !bytes.Equal(got.Glossary.Definitions(), want.Numbered.Glossary().Definitions()) {
-			t.Fatalf("the segment from commit %d arrives with other texts or numbers", want.First)
-		}
-		wire.Release(m)
-	}
-}
-
-func TestWholeSegmentsArriveAsNumbers(t *testing.T) {
-	for _, version := range []uint16{release.Link031, release.LinkMax} {
-		for _, w := range []*workload{season(2000), badDay(2000), agency(t)} {
-			up, down := connection()
-			up.encoder.Link, down.encoder.Link = version, version
-			backlog := w.offered(w.writes(w.away, 1000, 1))
-			up.carry(t, wire.Writes(backlog))
-			entries := slices.Concat(w.inTouch(w.writes(w.others, 2000, w.run)), w.entries(backlog))
-			for _, id := range oddIDs {
-				for _, r := range oddResults(id) {
-					if !r.Old {
-						entries = append(entries, bayou.Entry{Name: bayou.Name{Seq: uint64(len(entries))}, ID: id, Result: r.Encode()})
-					}
-				}
-			}
-			down.carryNumbered(t, asSegments(entries, 200))
-		}
-	}
-}
-
-// The names of one edition of a glossary mean nothing in the next.
-func TestNumbersOutliveAFullGlossary(t *testing.T) {
-	entries := make([]bayou.Entry, 12_000)
-	for i := range entries {
-		row := state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Crew: fmt.Sprintf("%0200d", i*(i%2)), Incident: fmt.Sprint(i / 7 % 5)}
-		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
-	}
-	new(link).carryNumbered(t, asSegments(entries, 200))
 }
 
 func TestColumnsAreMuchSmallerThanRows(t *testing.T) {
@@ -288,6 +252,9 @@ func TestOddWritesAndResultsGoAsColumns(t *testing.T) {
 	}
 	if _, ok := new(column.Encoder).AppendEntries(nil, entries); !ok {
 		t.Error("the entries were refused")
+	}
+	if _, ok := new(pattern.Encoder).Append(nil, bayou.Block{Entries: entries}); !ok {
+		t.Error("the entries were refused as patterns")
 	}
 	new(link).carry(t, slices.Concat(asWrites(ws, len(ws)), asCommits(entries, len(entries)), asWrites(ws, 1), asCommits(entries, 1))...)
 }
@@ -482,26 +449,17 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 func TestDamagedMessagesDoNotPanic(t *testing.T) {
 	w := season(0)
 	for _, n := range []int{16, 128} {
-		frame := (&wire.Encoder{Far: true}).Encode(w.mixed(n, n)[1])
-		e, segments := wire.Encoder{Far: true}, asSegments(w.inTouch(w.writes(w.others, 2*n, 1)), n)
-		first, second := e.Encode(segments[0]), e.Encode(segments[1])
-		damaged := func(frame []byte) []byte {
-			frame = slices.Clone(frame)
-			frame[w.rng.IntN(len(frame))] ^= 1 << w.rng.IntN(8)
-			return frame
-		}
+		message, _ := new(column.Encoder).AppendEntries(nil, w.mixed(n, n)[1].(wire.Commits).Entries)
 		for range 1000 {
-			_, _ = wire.NewDecoder().Decode(damaged(frame)) // a flip in a name is no error
-			d := wire.NewDecoder()
-			_, _ = d.Decode(first)
-			m, _ := d.Decode(damaged(second))
-			if c, _ := m.(wire.Commits); c.Glossary != nil {
-				if stored, err := wire.UnpackNumbered(c.Packed, c.Glossary); err == nil && !slices.Equal(stored.Entries, c.Entries) {
-					t.Fatal("what would be stored is not what the digest is taken of")
-				}
-			}
+			_, _ = new(column.Decoder).Entries(w.damaged(message), new(bayou.Loan)) // a flip in a name is no error
 		}
 	}
+}
+
+func (w *workload) damaged(message []byte) []byte {
+	message = slices.Clone(message)
+	message[w.rng.IntN(len(message))] ^= 1 << w.rng.IntN(8)
+	return message
 }
 
 // FuzzDecode feeds one decoder two frames. Whatever it accepts must survive another trip.

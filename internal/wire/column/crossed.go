@@ -2,6 +2,7 @@ package column
 
 import (
 	"iter"
+	"slices"
 	"sync"
 
 	"emberline/internal/bayou"
@@ -105,6 +106,19 @@ func (c *Crossed) isEmpty() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.writes == 0
+}
+
+// HasAny reports whether it keeps any of the writes of some streams, up to these.
+func (c *Crossed) HasAny(upTo func() []bayou.Name) bool {
+	if c.isEmpty() {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(upTo(), func(tip bayou.Name) bool {
+		s := c.streams[tip.Stream]
+		return s != nil && len(s.writes) > 0 && s.writes[0].Seq <= tip.Seq
+	})
 }
 
 // Forget is told of commits that have crossed in the order of the log. No result for those, or for any

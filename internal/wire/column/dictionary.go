@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"sort"
 	"unsafe"
-
-	"emberline/internal/state"
 )
 
 const (
@@ -49,9 +47,8 @@ type term[K comparable, M any] struct {
 	memo   M
 	key    K
 	rank   int32
-	number uint32     // in a roll, or zero
-	known  state.Memo // its number in a glossary
-	text   [28]byte   // the bytes of a key that is a short string, which then come into the cache with the rest
+	number uint32   // in a roll, or zero
+	text   [32]byte // the bytes of a key that is a short string, which then come into the cache with the rest
 }
 
 // hashSeed only places terms in memory, so the two ends needn't agree on it.

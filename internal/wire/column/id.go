@@ -116,7 +116,7 @@ func (m *model) newTarget(form idForm, id *parsedID, from *sender, cancels bool)
 	switch form {
 	case idCounted:
 		c := m.clients.code(m, colTargetClient.by(m.edit), id.client, from.key.client, (*model).spell)
-		if m.namedClient = c; c == from.key.client {
+		if c == from.key.client {
 			if counter, ok := c.memo.standing.code(m, id.number, cancels); ok {
 				return m.counted(id, c, counter)
 			}

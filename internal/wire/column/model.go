@@ -51,13 +51,12 @@ type model struct {
 	recentIDs    recentIDs
 	bookings     bookings
 
-	spelling    column    // that of the last field of the new term at hand, or zero
-	named       [2]string // the id of the entry at hand, and the last that it has named
-	namedClient *client   // the last whose id it has named
-	lastPerson  *name     // that it has named
-	run         int       // entries or writes of lastStream in a row
-	likened     []claim   // the last that slotsLike has coded
-	edit        int       // what the head at hand says that bears on whose booking it names
+	spelling   column    // that of the last field of the new term at hand, or zero
+	named      [2]string // the id of the entry at hand, and the last that it has named
+	lastPerson *name     // that it has named
+	run        int       // entries or writes of lastStream in a row
+	likened    []claim   // the last that slotsLike has coded
+	edit       int       // what the head at hand says that bears on whose booking it names
 
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
@@ -171,7 +170,7 @@ func (m *model) person(present bool, name string) string {
 // finish ends the write or entry at hand.
 func (m *model) finish(id, row string) {
 	m.carried, m.repeated = m.carried+len(id)+len(row), 0
-	m.named, m.namedClient, m.lastPerson = [2]string{}, nil, nil
+	m.named, m.lastPerson = [2]string{}, nil
 	m.require(m.carried <= messageBytesMax && len(row) <= rowBytesMax, "too large")
 }
 

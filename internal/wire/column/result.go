@@ -20,7 +20,6 @@ type entryModel struct {
 	wordLines      dictionary[uint32, wordLineMemo]
 	given          dictionary[state.Credentials, struct{}]
 	answered       answerPlaces
-	numbering      numbering
 	reply          replyModel
 	lastAt         uint64
 	tally          uint64 // of the entries so far
@@ -32,7 +31,6 @@ type entryModel struct {
 	fenced               []bayou.Name
 	room                 []state.Slot // for those that result has none for
 	granted              []claim
-	rowClient            *client // of its booking, if that has just been coded by one
 	rowID                string
 	rowCrew, rowIncident *label
 	spoken               []state.KeptWord
@@ -216,9 +214,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	} else {
 		m.rest(p, e.ID, from)
 	}
-	if m.numbering.by != nil && m.err == nil {
-		m.addNumbers(&e, &p.head, from)
-	} else if m.decoding && m.err == nil && !p.head.opaque {
+	if m.decoding && m.err == nil && !p.head.opaque {
 		m.row = m.result.Append(m.row[:0])
 		e.Result = m.keepRow()
 	}
@@ -307,10 +303,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			} else if (h.row.status != state.StatusRefused || m.v4) && q == nil {
 				m.booked(p.head.id, id, from)
 			}
-			m.rowClient = m.namedClient
-			if m.wholeRow(e, h, id, from); i == 0 && m.numbering.by != nil {
-				m.noteRow()
-			}
+			m.wholeRow(e, h, id, from)
 		case state.PutNotice:
 			m.notice(e, id, from)
 		case state.PutWant:
