@@ -88,7 +88,7 @@ func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
 	throughRows(t, new(Numberer), commits)
 	n := numberAll(t, new(Numberer), commits[:1])
 	for half := range uint64(10_000) {
-		equal(t, "id", string(n.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
+		equal(t, "id", string(n.glossary.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
 	}
 }
 

@@ -20,7 +20,7 @@ type cell struct{ start, count uint16 }
 
 // review shares out by the counts. Every symbol keeps a little. The small ones get more, and so do those between the lowest and the highest so far.
 func (t *table) review(indexed bool) {
-	const countWeight, smallWeight, smallSymbols, betweenWeight = 256, 64, 14, 40
+	const countWeight, smallWeight, smallSymbols, betweenWeight = 256, 64, 14, 32
 	var counted, lowest, highest uint32
 	for symbol, c := range t.cells[:256] {
 		if c.count > 0 {
@@ -45,7 +45,7 @@ func (t *table) review(indexed bool) {
 		}
 		c.count = (c.count + halve) >> halve
 	}
-	t.cells[256].start, t.due = 1<<shareBits, uint16(min(2+counted/4, reviewMax))
+	t.cells[256].start, t.due = 1<<shareBits, uint16(min(1+counted/8, reviewMax))
 	if indexed {
 		t.makeIndex()
 	}
@@ -53,11 +53,14 @@ func (t *table) review(indexed bool) {
 
 // makeIndex notes the first symbol in each part of the shares.
 func (t *table) makeIndex() {
-	symbol := 0
+	const partBits = shareBits - indexBits
+	var begun [2 << indexBits]byte // the last symbol that begins in the part before, or at the start of each
+	for symbol := range t.cells[:256] {
+		begun[(t.cells[symbol].start+1<<partBits-1)>>partBits] = byte(symbol)
+	}
+	var first uint32
 	for part := range t.index {
-		for int(t.cells[symbol+1].start) <= part<<(shareBits-indexBits) {
-			symbol++
-		}
-		t.index[part] = byte(symbol)
+		first = max(first, uint32(begun[part]))
+		t.index[part] = byte(first)
 	}
 }
