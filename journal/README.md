@@ -170,6 +170,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [link-version-4](link-version-4.md): columns for places, request rows and many lines; where each byte of a recorded return goes.
 - [columns-into-numbers](columns-into-numbers.md): a camp's server decodes segments straight into numbers, and why that gains only a tenth.
+- [Commits as patterns](commits-as-patterns.md)
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
