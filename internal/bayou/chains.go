@@ -14,7 +14,7 @@ type chains struct {
 type link struct{ first, before, next, last, lot uint16 }
 
 // lotMin is about how many writes a lot has.
-const lotMin = 8
+const lotMin = 14
 
 // divide goes by a hash of each subject. Two with one hash only share a chain for nothing.
 func (c *chains) divide(writes []*Write, subject func(*Write) string) {

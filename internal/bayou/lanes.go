@@ -10,7 +10,7 @@ import (
 )
 
 // One core can't decide a mass return fast enough, and the order of its writes is given. So lanes guess at the results of
-// the next few hundred, all against the same tables, and the draft then applies each guess unless an earlier write has changed
+// the next thousand, all against the same tables, and the draft then applies each guess unless an earlier write has changed
 // what it read. It decides the rest itself. This file hands out that work; state/round.go tells whether a guess holds.
 // journal/deciding-on-several-cores.md has the figures.
 
@@ -21,8 +21,6 @@ type Lanes struct {
 	Count int
 	// Start runs a function alongside its caller. With one lane it is never called.
 	Start func(func())
-	// Now is a clock for any goroutine. With one lane it is never called.
-	Now func() time.Duration
 	// Check is for tests. The draft then guesses even at a single write, decides each again, and panics if the two differ.
 	Check bool
 }
@@ -33,19 +31,17 @@ type LaneRules interface {
 	Fork(r state.Reader, commit func(CSN) (id, body, result string)) Rules
 	// Subject returns the id of what a write is about. It is only a hint.
 	Subject(w *Write) string
+	// Moves returns the resource that a write means to put somewhere, or "". That too is only a hint.
+	Moves(w *Write) (resource string, to state.Point)
 }
 
 const (
 	// roundMax trades the time that it takes to wake lanes against guesses that clash.
-	roundMax = 256
+	roundMax = 1024
 	// roundMin is more than a calm primary takes at a time. Lanes cost more in all than they save, so they are for floods.
 	roundMin = 128
-	// To wake the lanes can take as long as they then work, so that begins when so many writes of a round are left.
-	wakeAhead = 40
-	// waitMax is how long a lane then spins for the next round. To yield instead costs more than the rules do.
-	waitMax = 300 * time.Microsecond
-	// After a round in which most guesses have failed, as when a fleet is loaded, so many writes are decided without.
-	pauseWrites = 4 * roundMax
+	// After a round in which few guesses have held, as when a fleet is loaded, so many writes are decided without.
+	pauseWrites = 1024
 )
 
 // A guesser has lanes guess at the results of a draft's next writes, a round at a time; see state.Round.
@@ -61,9 +57,9 @@ type guesser struct {
 	chains
 	guesses [roundMax]guess
 
-	next, failed int // of the round's guesses, to be applied and so far
-	pauseUntil   CSN
-	more         bool // another round is likely to follow
+	next, held int // of the round's guesses, the one at hand and how many have held
+	size       int // the most writes of the next round
+	pauseUntil CSN
 
 	_    [64]byte
 	left atomic.Int32 // lots that no lane has taken
@@ -76,7 +72,8 @@ type guess struct {
 	state.Guess
 	result  string
 	work    int
-	applied bool
+	holds   bool // its write would read the same on the tables
+	applied bool // as its chain has supposed
 }
 
 type lane struct {
@@ -90,7 +87,7 @@ func (d *Draft) UseLanes(lanes Lanes, rules LaneRules) {
 	if lanes.Count == 0 {
 		return
 	}
-	d.guesser = &guesser{Lanes: lanes, draft: d, rules: rules}
+	d.guesser = &guesser{Lanes: lanes, draft: d, rules: rules, size: roundMax}
 	for range lanes.Count {
 		l := new(lane)
 		l.decider = decider{d, rules.Fork(d.tables, l.recall), nil}
@@ -102,23 +99,25 @@ func (d *Draft) UseLanes(lanes Lanes, rules LaneRules) {
 func (g *guesser) guess(writes []*Write, now time.Time) int {
 	if g == nil {
 		return 0
-	} else if g.failed > len(g.writes)/2 {
-		g.pauseUntil = g.draft.at + pauseWrites
+	} else if len(g.writes) >= roundMin { // some effects spoil all later guesses, so rounds follow how many hold
+		if g.size = min(max(4*g.held, roundMin), roundMax); g.held < roundMin/2 {
+			g.pauseUntil = g.draft.at + pauseWrites
+		}
 	}
-	if g.writes, g.next, g.failed = nil, 0, 0; !g.Check && (len(writes) < roundMin || g.draft.at < g.pauseUntil) {
+	if g.writes, g.next, g.held = nil, 0, 0; !g.Check && (len(writes) < roundMin || g.draft.at < g.pauseUntil) {
 		return 0
 	}
-	g.now, g.writes = now, writes[:min(len(writes), roundMax)]
-	g.more = len(writes)-len(g.writes)+int(g.draft.queued.Load()) >= roundMin
+	g.now, g.writes = now, writes[:min(len(writes), g.size)]
 	g.divide(g.writes, g.rules.Subject)
-	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string, bool) {
+	g.round.Begin(g.draft.tables, len(g.writes), func(i int) state.Intent {
 		w := g.writes[i]
-		return state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, w.ID, g.links[i].next != 0
+		resource, to := g.rules.Moves(w)
+		return state.Intent{Position: state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, ID: w.ID, Supposed: g.links[i].next != 0, Resource: resource, To: to}
 	})
 	clear(g.done[:len(g.lots)])
 	g.work.Store(0)
 	g.left.Store(int32(len(g.lots)))
-	g.wake(0)
+	g.wake()
 	g.round.Close(func(i int) (id, result string) {
 		g.await(&g.done[g.links[i].lot])
 		return g.writes[i].ID, g.guesses[i].result
@@ -128,31 +127,24 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 
 // await has the draft guess too until a lot is done. If none is left to take, it spins, since the last ones end within microseconds.
 func (g *guesser) await(done *atomic.Bool) {
-	for !done.Load() && g.lanes[0].guessLot(g) {
-	}
-	if done.Load() {
-		return
-	}
-	for until := g.Now() + waitMax; !done.Load(); {
-		if g.Now() > until {
+	const spinsMax = 1 << 17 // about 100 µs. To yield takes a lock that all the process's threads want.
+	for spins := 1; !done.Load(); spins++ {
+		if !g.lanes[0].guessLot(g) && spins%spinsMax == 0 {
 			runtime.Gosched()
 		}
 	}
 }
 
-// wake starts the lanes that have stopped. Each waits so long for a round, and stops when that has no lot left.
-func (g *guesser) wake(wait time.Duration) {
+// wake starts the lanes that have stopped. Each stops again when the round has no lot left.
+func (g *guesser) wake() {
 	for _, l := range g.lanes[1:] {
-		if l.running.Swap(true) {
-			continue
+		if !l.running.Swap(true) {
+			g.Start(func() {
+				for l.guessLot(g) {
+				}
+				l.running.Store(false)
+			})
 		}
-		g.Start(func() {
-			for until := g.Now() + wait; g.left.Load() <= 0 && g.Now() < until; {
-			}
-			for l.guessLot(g) {
-			}
-			l.running.Store(false)
-		})
 	}
 }
 
@@ -205,30 +197,40 @@ func (l *lane) guess(g *guesser, i int) int {
 	return work
 }
 
-// apply applies the guess at the round's next write and returns it, if there is one that holds.
-func (g *guesser) apply() *guess {
+// isSpent reports whether the rest of a round is better guessed at again.
+func (g *guesser) isSpent() bool { return g != nil && g.writes != nil && g.round.IsSpent() }
+
+// take returns the guess at the round's next write, if that holds.
+func (g *guesser) take() *guess {
 	if g == nil || g.writes == nil {
 		return nil
 	}
 	const ahead = 16
 	i := g.next
-	if g.next++; i+ahead < len(g.writes) {
+	if i+ahead < len(g.writes) {
 		g.round.Expect(&g.guesses[i+ahead].Guess)
-	}
-	if len(g.writes)-i == wakeAhead && g.more {
-		g.wake(waitMax)
 	}
 	guess := &g.guesses[i]
 	before, follows := g.before(i)
-	holds := (!follows || g.guesses[before].applied) && g.round.Holds(&guess.Guess)
-	if holds && g.Check {
+	if guess.holds = (!follows || g.guesses[before].applied) && g.round.Holds(&guess.Guess); !guess.holds {
+		return nil
+	} else if g.held++; g.Check {
 		g.check(g.writes[i], guess)
 	}
-	if guess.applied = holds && g.round.Apply(i, &guess.Guess) == nil; !guess.applied {
-		g.failed++
-		return nil
-	}
 	return guess
+}
+
+// apply applies the entry of that write, and moves on to the next. It leaves to its caller one that is not as guessed.
+// A chain's first write has rested on no other, so its chain stands if deciding it again has changed nothing.
+func (g *guesser) apply(e *Entry) bool {
+	if g == nil || g.writes == nil {
+		return false
+	}
+	i, guess := g.next, &g.guesses[g.next]
+	_, follows := g.before(i)
+	g.next++
+	guess.applied = (guess.holds || !follows && guess.result == e.Result) && g.round.Apply(i, g.of(i)) == nil
+	return guess.applied
 }
 
 // check also gives the guess the work of the serial draft, so that lanes alter nothing in a simulation.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -40,8 +39,7 @@ type laneRules interface {
 }
 
 func onGoroutines(count int) bayou.Lanes {
-	began := time.Now()
-	return bayou.Lanes{Count: count, Start: func(lane func()) { go lane() }, Now: func() time.Duration { return time.Since(began) }}
+	return bayou.Lanes{Count: count, Start: func(lane func()) { go lane() }}
 }
 
 // decideAll returns the log that a draft makes of some batches.
@@ -107,6 +105,40 @@ func TestALaneFindsAUnitThatItOnceFoundTaken(t *testing.T) {
 	log := decideAll(t, memoryPast{}, new(counted), bayou.Lanes{Count: 1, Check: true}, batches)
 	if learns, finds := state.OutcomeOf(log[2*units].Result), state.OutcomeOf(log[len(log)-1].Result); learns != state.Rejected || finds != state.Booked {
 		t.Errorf("the search is %v while the fleet is full, and %v after a cancel", learns, finds)
+	}
+}
+
+// A search measures from the wanted unit, which earlier writes of the round move, or only try to.
+func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
+	var writes []*bayou.Write
+	add := func(id string, r booking.Request) {
+		r.By = dispatcher
+		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(len(writes) + 1)}, ID: id, Body: r.Encode()})
+	}
+	unit := func(id string, lat float64) state.Resource {
+		return state.Resource{ID: id, Kind: "tender", At: state.PointAt(lat, -121), InService: true}
+	}
+	book := func(id string, start state.Minute, orNear ...booking.Fallback) {
+		add(id, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "wanted", Window: state.Window{Start: start, End: start + 60}, Else: orNear}}})
+	}
+	add("p1", booking.Request{Op: booking.Put, Resource: unit("wanted", 42)})
+	add("p2", booking.Request{Op: booking.Put, Resource: unit("south", 40)})
+	add("p3", booking.Request{Op: booking.Put, Resource: unit("north", 44)})
+	book("b1", firstHour)
+	book("b2", firstHour+60)
+	before, near := len(writes), booking.Fallback{Kind: "tender", WithinM: 10_000}
+	add("m:2", booking.Request{Op: booking.Move, Resource: unit("wanted", 44)})
+	book("foreseen", firstHour, near)
+	add("m:1", booking.Request{Op: booking.Move, Resource: unit("wanted", 40)}) // which m:2 supersedes
+	book("misled", firstHour+60, near)
+	batches, rules := [][]*bayou.Write{writes[:3], writes[3:before], writes[before:]}, new(counted)
+	draft, past := memoryPast{}.draft(t, state.Shelving{}, rules, bayou.Lanes{Count: 1, Check: true})
+	past.decide(t, draft, batches, noon)
+	for _, e := range []bayou.Entry{past.entries[before+1], past.entries[before+3]} {
+		var res state.Result
+		if stopAt(t, res.Decode(e.Result)); len(res.Slots()) != 1 || res.Slots()[0].Resource != "north" {
+			t.Errorf("%s has got %v", e.ID, res.Slots())
+		}
 	}
 }
 

@@ -49,6 +49,20 @@ func (*Rules) Subject(w *bayou.Write) string {
 	return w.ID
 }
 
+// Moves implements bayou.LaneRules.
+func (*Rules) Moves(w *bayou.Write) (resource string, to state.Point) {
+	in := state.ReadRow(split(w.Body).operation)
+	op := Op(in.Byte())
+	if op != Move && op != Put {
+		return "", to
+	}
+	in = state.ReadRow(in.Text())
+	if resource = in.Text(); op == Put {
+		in.Text() // its kind
+	}
+	return resource, in.Point()
+}
+
 // ExpectOffers is Expect for the first of n requests that are about to be offered on a view of these tables.
 func (rs *Rules) ExpectOffers(t *state.Tables, n int, request func(i int) (id string, req *Request)) {
 	coming := rs.expecting().coming[:min(n, state.ComingMax)]

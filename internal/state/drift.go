@@ -15,7 +15,7 @@ type driftIndex struct {
 	onlyBy  map[uint32]Chain                            // the marks that one chain alone has set
 	periods [driftPeriods]driftPeriod                   // several share one too
 	long    []touch                                     // the slots that overlap too many
-	moved   []vector                                    // where resources have come to be
+	moved   []place                                     // where resources have come to be
 }
 
 // A driftPeriod has the slots that overlap some time, and a bit for the resources of each.
@@ -90,12 +90,12 @@ func (d *Drift) Clear() {
 
 // Spares reports whether a step with this footprint would read the same if it were made next in o.
 func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
-	return f.knowsReads && f.knowsWrites && f.numbered == o.names.numbered && d.misses(o.fleet, f.touches[:f.reads], f.areas) &&
+	return f.knowsReads && f.knowsWrites && f.numbered == o.names.numbered && d.misses(&o.view, f.touches[:f.reads], f.areas) &&
 		!slices.ContainsFunc(f.passed, func(p Position) bool { return o.Passed(p.Stream) != p.Seq })
 }
 
 // misses reports whether the drift is clear of some reads and searches.
-func (d *Drift) misses(f *fleet, reads []touch, areas []area) bool {
+func (d *Drift) misses(v *view, reads []touch, areas []area) bool {
 	if d.everything {
 		return false
 	}
@@ -104,9 +104,14 @@ func (d *Drift) misses(f *fleet, reads []touch, areas []area) bool {
 	}
 	x := d.index
 	for ; d.indexed < len(d.list); d.indexed++ {
-		x.add(f, d.list[d.indexed])
+		x.add(v.fleet, d.list[d.indexed])
 	}
-	return !slices.ContainsFunc(reads, x.has) && !slices.ContainsFunc(areas, func(a area) bool { return x.opens(f, &a) })
+	for _, t := range reads {
+		if x.has(t) || t.kind == ofForeseen && v.fleet.members[t.number].At.asWindow() != t.Window {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(areas, func(a area) bool { return x.opens(v, &a) })
 }
 
 func (t touch) mark() uint32 {
@@ -137,7 +142,7 @@ func (x *driftIndex) add(f *fleet, t touch) {
 			delete(x.onlyBy, mark)
 		}
 		if x.marks[mark/64] |= 1 << (mark % 64); t.kind == ofPlace {
-			x.moved = append(x.moved, f.members[t.number].vector)
+			x.moved = append(x.moved, f.members[t.number].place(resourceNumber(t.number)))
 		}
 	case t.End-t.Start > periodsEachMax*periodMinutes:
 		x.long = append(x.long, t)
@@ -180,14 +185,14 @@ func mayMatch(slots []touch, w Window, matches func(touch) bool) bool {
 }
 
 // opens reports whether a search might find another candidate in an area: one that has moved there, or has been freed there.
-func (x *driftIndex) opens(f *fleet, a *area) bool {
+func (x *driftIndex) opens(v *view, a *area) bool {
 	for _, to := range x.moved {
-		if len(x.moved) > driftScanMax || a.has(to) {
+		if len(x.moved) > driftScanMax || a.has(to.vector) && a.wouldYield(v, to.resource) {
 			return true
 		}
 	}
 	freed := func(s touch) bool {
-		return s.kind == ofFreed && a.chain.isBlindTo(s.chain) && a.has(f.members[s.number].vector)
+		return s.kind == ofFreed && a.chain.isBlindTo(s.chain) && a.has(v.fleet.members[s.number].vector) && a.wouldYield(v, resourceNumber(s.number))
 	}
 	for period := range periodsOf(a.Window) {
 		if mayMatch(x.periods[period].slots, a.Window, freed) {
@@ -198,3 +203,8 @@ func (x *driftIndex) opens(f *fleet, a *area) bool {
 }
 
 func (a *area) has(v vector) bool { return a.centre.distanceTo(v) <= a.reach }
+
+// wouldYield reports false if a search would pass over a resource wherever that was.
+func (a *area) wouldYield(v *view, n resourceNumber) bool {
+	return v.fleet.members[n].kindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == noKey)
+}

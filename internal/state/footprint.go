@@ -34,12 +34,13 @@ type touch struct {
 type touchKind uint8
 
 const (
-	ofKey     touchKind = iota // the record, slots, notices and extras of an id
-	ofName                     // the same, of a request's name that may have no key, by its hash
-	ofSlot                     // the claims on a resource during the window
-	ofFreed                    // the same, where a claim has gone
-	ofPlace                    // a resource as it was last put, with its position
-	ofService                  // whether it is in service, and its kind and tags, which every look at its claims rests on
+	ofKey      touchKind = iota // the record, slots, notices and extras of an id
+	ofName                      // the same, of a request's name that may have no key, by its hash
+	ofSlot                      // the claims on a resource during the window
+	ofFreed                     // the same, where a claim has gone
+	ofPlace                     // a resource as it was last put, with its position
+	ofService                   // all of it but its position. Every look at its claims rests on whether it is in service.
+	ofForeseen                  // the same, and that its position is the one that stands in the window; see Lane.foresee
 )
 
 // An area is where a search has found nothing free but the candidates that it has yielded.
@@ -47,7 +48,10 @@ type area struct {
 	centre vector
 	reach  Distance
 	Window
+	kind   string // its fold.Key
 	search uint64 // its number
+	self   key    // the booking whose slots count as free
+	others bool   // so do those of some more
 	chain  Chain
 }
 
@@ -155,9 +159,13 @@ func (ts *Touches) put(f *fleet, m *member) {
 	}
 	if n, ok := f.numbers.find(m.ID); !ok {
 		ts.all()
-	} else if ts.place(n); m.InService != f.members[n].InService || m.kindKey != f.members[n].kindKey || m.tags != f.members[n].tags {
+	} else if ts.place(n); !m.onlyMoves(f.members[n]) {
 		ts.service(n)
 	}
+}
+
+func (m *member) onlyMoves(was *member) bool {
+	return m.InService == was.InService && m.tags == was.tags && m.Kind == was.Kind && m.Attributes == was.Attributes
 }
 
 // NoteChanges has the tables add all that they change to ts, until it is called with nil. Forks don't.
@@ -238,7 +246,7 @@ func (s *Search) Next() (Candidate, bool) {
 	if n := len(t.areas); n > 0 && t.areas[n-1].search == s.number {
 		t.areas = t.areas[:n-1]
 	}
-	t.areas = append(t.areas, area{s.centre, s.reached, s.window, s.number, t.reads.chain})
+	t.areas = append(t.areas, area{s.centre, s.reached, s.window, s.kind, s.number, s.self, s.except != nil, t.reads.chain})
 	return c, ok
 }
 

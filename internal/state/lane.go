@@ -106,6 +106,44 @@ func keep[T any](all *[]T, more []T) []T {
 // Expect implements Expecter. What a lane has supposed is in its cache.
 func (l *Lane) Expect(writes []Coming) { l.tables.Expect(writes) }
 
+// foresee returns where an earlier write of the round means to put a resource. A crew often moves a unit and then asks for it.
+func (l *Lane) foresee(resource string) (at Point, ok bool) {
+	n, ok := l.fleet.numbers.find(resource)
+	if !ok || l.round.moving[n/64%movingWords]>>(n%64)&1 == 0 {
+		return at, false
+	}
+	for _, m := range slices.Backward(l.round.moves) {
+		if m.resource == n && m.write < l.at {
+			l.reads.add(touch{kind: ofForeseen, number: uint32(n), Window: m.to.asWindow()})
+			return m.to, true
+		}
+	}
+	return at, false
+}
+
+func (p Point) asWindow() Window { return Window{Minute(p.Lat), Minute(p.Lon)} }
+
+// Resource implements Reader.
+func (l *Lane) Resource(id string) (r Resource, tentative, ok bool) {
+	at, ok := l.foresee(id)
+	if !ok {
+		return l.Overlay.Resource(id)
+	}
+	r, tentative, ok = l.tables.Resource(id)
+	r.At = at
+	return r, tentative, ok
+}
+
+// Search implements Reader.
+func (l *Lane) Search(q Query) *Search {
+	if q.Near == nil {
+		if at, ok := l.foresee(q.Around); ok {
+			q.Near = &at
+		}
+	}
+	return l.Overlay.Search(q)
+}
+
 // Passed implements Reader. The round's earlier writes will all have passed, whatever their results are.
 func (l *Lane) Passed(stream uint64) uint64 {
 	for _, at := range slices.Backward(l.round.writes[:l.at]) {

@@ -17,6 +17,9 @@ type Round struct {
 	writes []Position // in order
 	drift  Drift      // what the tables have changed since Begin
 
+	moves  []move              // in order
+	moving [movingWords]uint64 // has a bit for the resource of each
+
 	// What lanes must forget of the slots that their searches have found taken.
 	freed        []grant
 	freedUnknown bool
@@ -25,29 +28,52 @@ type Round struct {
 	follower follower // its own, since the tables apply other results in between
 }
 
+// A move is where a write of the round means to put a resource.
+type move struct {
+	write    int
+	resource resourceNumber
+	to       Point
+}
+
+const movingWords = 128
+
+// An Intent is what a round is told of a write beforehand.
+type Intent struct {
+	Position
+	ID       string
+	Supposed bool   // its chain goes on
+	Resource string // that it puts or moves, if any. This is only a hint.
+	To       Point
+}
+
 // A Chain tells those of one round apart. Zero is for a write that is alone, or whose guess has not held.
 type Chain uint16
 
-// Begin starts a round of n writes, which are to be the next commits of t. A write is supposed if its chain goes on.
-// Begin does the work that reading t, or supposing those, would otherwise do.
-func (r *Round) Begin(t *Tables, n int, write func(i int) (at Position, id string, supposed bool)) {
+// Begin starts a round of n writes, which are to be the next commits of t.
+// It does the work that reading t, or supposing some of those, would otherwise do.
+func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 	r.freed, r.freedUnknown, t.writes = r.freed[:0], r.tables == nil || r.drift.everything, nil
 	for _, c := range r.drift.list {
-		if n := resourceNumber(c.number); c.kind == ofFreed {
-			r.freed = append(r.freed, grant{Window: c.Window, resource: n})
-		} else if c.kind == ofPlace && int(n) < len(t.deferred) {
-			t.settle(n)
+		if c.kind == ofFreed {
+			r.freed = append(r.freed, grant{Window: c.Window, resource: resourceNumber(c.number)})
 		}
 	}
 	t.indexed, t.names.owners.index = listIndex{}, listIndex{} // or else overlays would add to it
 	t.fleet.followMoves()
 	t.editIndex(len(t.edits.batches))
-	r.writes = r.writes[:0]
+	r.writes, r.moves, r.moving = r.writes[:0], r.moves[:0], [movingWords]uint64{}
 	for i := range n {
-		at, id, supposed := write(i)
-		r.writes = append(r.writes, at)
-		if supposed || IsCounted(id) { // a counter that got its key out of turn would get no page
-			t.names.ids.intern(id)
+		w := write(i)
+		r.writes = append(r.writes, w.Position)
+		if w.Supposed || IsCounted(w.ID) { // a counter that got its key out of turn would get no page
+			t.names.ids.intern(w.ID)
+		}
+		if w.Resource == "" {
+			continue
+		} else if n, ok := t.fleet.numbers.find(w.Resource); ok {
+			t.settleOrder(Target{ResourceTable, w.Resource})
+			r.moves = append(r.moves, move{i, n, w.To})
+			r.moving[n/64%movingWords] |= 1 << (n % 64)
 		}
 	}
 	r.drift.Clear()
@@ -84,8 +110,11 @@ func (r *Round) Holds(g *Guess) bool {
 		k := t.names.ids.find(id)
 		return k != noKey && r.drift.index.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
 	}
-	return g.known && g.numbered == t.names.numbered && r.drift.misses(t.fleet, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
+	return g.known && g.numbered == t.names.numbered && r.drift.misses(&t.view, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
 }
+
+// IsSpent reports whether no further guess can hold, as after a new hold or a service window.
+func (r *Round) IsSpent() bool { return r.drift.everything }
 
 // Expect fetches a guess from the cache of the core that has made it.
 func (r *Round) Expect(g *Guess) {
@@ -93,10 +122,10 @@ func (r *Round) Expect(g *Guess) {
 	fetchList(&r.follower.ahead, g.areas)
 }
 
-// Apply is Tables.Apply for the ith result, if its guess holds. All the writes before it must have been applied, in either way.
-func (r *Round) Apply(i int, g *Guess) error {
+// Apply is Tables.Apply for the ith result, if that is known to be right. All the writes before it must have been applied, in either way.
+func (r *Round) Apply(i int, chain Chain) error {
 	f := &r.follower
-	r.drift.chain = g.chain
+	r.drift.chain = chain
 	err := f.apply(i, r.first+uint64(i))
 	r.drift.chain = 0
 	f.notePassed()

@@ -41,6 +41,7 @@ type Search struct {
 // A sweep is the part of a Search that starts afresh each time.
 type sweep struct {
 	view   *view
+	kind   string // its fold.Key
 	window Window
 	self   key
 	except []key // self and the others, if there are others
@@ -96,7 +97,8 @@ func (v *view) Search(q Query) *Search {
 		return s
 	}
 	v.fleet.followMoves()
-	s.places, s.reach, s.tags = v.fleet.kinds[fold.Key(q.Kind)], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
+	s.kind = fold.Key(q.Kind)
+	s.places, s.reach, s.tags = v.fleet.kinds[s.kind], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
 	s.middle = s.places.rank(place{vector: s.centre})
 	s.south, s.north = s.middle, s.middle
 	if more := len(v.names.tagLists.lists) - len(s.skipped); more > 0 {
