@@ -78,6 +78,8 @@ type Result struct {
 	IDFree    bool     `json:"id_free,omitzero" doc:"It was rejected because its replica is revoked, and has not taken its id. A copy from another replica may still take effect."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
 
+	Warnings []Warning `json:"warnings,omitempty" doc:"Only in the answer to POST /v1/writes: those that its booking has just then."`
+
 	Alternative *int     `json:"alternative,omitzero" doc:"Which alternative of a plan has taken effect, counted from 0."`
 	Steps       []Result `json:"steps,omitempty" doc:"The results of that alternative's steps."`
 }
@@ -121,6 +123,7 @@ type Booking struct {
 	Note             string        `json:"note,omitzero"`
 	Owner            string        `json:"owner,omitzero" doc:"Who may edit it and is told of its changes. The same as by, unless a dispatcher has named another."`
 	By               string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
+	Warnings         []Warning     `json:"warnings,omitempty" doc:"Only where one booking is read by its id."`
 }
 
 // A Listing is a resource as a view has it.

@@ -51,6 +51,9 @@ type Change struct {
 	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind, and even if its time is over."`
 	SlotsOut     []int      `json:"slots_out_of_service,omitempty" doc:"Which slots of now are out of service for time that is still to come, counted from 0."`
 	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`
+	Priority     int32      `json:"priority,omitzero" doc:"That of its incident, in a list that is not one owner's."`
+	ToldBy       string     `json:"told_by,omitzero" doc:"The dispatcher who has told the owner of the change as it now stands."`
+	ToldAt       time.Time  `json:"told_at,omitzero" doc:"When that became final."`
 }
 
 // Asked is the first choice of one need: a resource, or else any of a kind.
@@ -86,12 +89,21 @@ type Seen struct {
 	Marks []string `json:"marks"`
 }
 
+// Told names the changes of which a dispatcher has told the owners.
+type Told struct {
+	Marks []string `json:"marks" doc:"Up to 32. That of a refilled change counts once for each part between its dots."`
+}
+
+// toldMarksMax is how many fit in one write.
+const toldMarksMax = 32
+
 // A Filter selects bookings or their changes. What is left zero matches anything.
 type Filter struct {
 	Owner, Crew, Incident string
 	Mine                  bool // the owner is the caller
 	From, To              time.Time
 	Apart                 bool // only for changes: each booking has its own, and none is ChangeRefilled
+	Untold                bool // only for changes: leave out those of which a dispatcher has told the owner
 }
 
 func (r *request) setFilter(f Filter) *request {
@@ -105,6 +117,9 @@ func (r *request) setFilter(f Filter) *request {
 	}
 	if f.Apart {
 		r.query.Set("apart", "true")
+	}
+	if f.Untold {
+		r.query.Set("untold", "true")
 	}
 	r.setTime("from", f.From)
 	r.setTime("to", f.To)
@@ -163,7 +178,22 @@ func SeenWrites(changes []Change) (writes []Write) {
 
 // Acknowledge says that the owner has seen these changes. It works without a link, like any write.
 func (c *Client) Acknowledge(ctx context.Context, changes []Change, opts ...Option) error {
-	for batch := range slices.Chunk(SeenWrites(changes), seenBatchMax) {
+	return c.submitMarks(ctx, SeenWrites(changes), opts)
+}
+
+// MarkTold records that a dispatcher has told the owners of these changes, as by radio. It works without a link too.
+func (c *Client) MarkTold(ctx context.Context, changes []Change, opts ...Option) error {
+	var writes []Write
+	for _, w := range SeenWrites(changes) {
+		for marks := range slices.Chunk(w.Seen.Marks, toldMarksMax) {
+			writes = append(writes, Write{Told: &Told{Marks: marks}})
+		}
+	}
+	return c.submitMarks(ctx, writes, opts)
+}
+
+func (c *Client) submitMarks(ctx context.Context, writes []Write, opts []Option) error {
+	for batch := range slices.Chunk(writes, seenBatchMax) {
 		results, err := c.SubmitBatch(ctx, batch, opts...)
 		if err != nil {
 			return err

@@ -14,6 +14,14 @@ type Offer struct {
 	KeepsRest bool          `json:"keeps_rest,omitzero" doc:"The unit that it wanted is free for most of the time. It would keep that, and have another in the gap."`
 	Gaps      []Gap         `json:"gaps,omitempty" doc:"Only with gaps=true: the times for which it would have nothing. They are not listed as unfilled afterwards."`
 	Book      *Book         `json:"book,omitzero" doc:"Takes those units, or the nearest like any that has gone meanwhile. Send it as urgent if the request is."`
+	Divert    *Diversion    `json:"divert,omitzero" doc:"For dispatchers, if nothing is free: units that incidents of a lower priority have."`
+}
+
+// A Diversion is advice, which Fill never takes.
+type Diversion struct {
+	Units    []OfferedUnit `json:"units"`
+	Bookings []Booking     `json:"bookings" doc:"Those that would lose the rest of their time."`
+	Book     Book          `json:"book" doc:"Carries it out."`
 }
 
 // An OfferedUnit is a unit that is free for some of a request's time.
@@ -30,7 +38,7 @@ type Gap struct {
 	End   time.Time `json:"end"`
 }
 
-// Offers has the urgent requests first, and then the soonest.
+// Offers has the urgent requests first, then goes by priority, and then has the soonest.
 type Offers struct {
 	Offers     []Offer `json:"offers"`
 	Fillable   int     `json:"fillable" doc:"How many requests have an offer, listed or not."`

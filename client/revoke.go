@@ -32,7 +32,7 @@ type Revocations struct {
 // An Author is who made a write, by what right, and where.
 type Author struct {
 	Name          string    `json:"name"`
-	Rights        string    `json:"rights" enum:"crew,dispatcher,admin"`
+	Rights        string    `json:"rights" enum:"crew,dispatcher,admin,track"`
 	Token         string    `json:"token" doc:"The token's id."`
 	Issued        time.Time `json:"issued,omitzero" doc:"When the token was."`
 	TokenIssuer   string    `json:"token_issuer,omitzero" doc:"The key of the server that issued it; absent for the cluster's authority."`

@@ -29,7 +29,7 @@ type amendCmd struct {
 
 func (c *amendCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) (err error) {
-		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion, Rewrite: c.Rewrite}
+		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion, Rewrite: c.Rewrite, Override: c.Override}
 		switch {
 		case len(c.Words) > 0 || len(c.Else) > 0:
 			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text, c.Rewrite) })

@@ -58,7 +58,12 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 		if err != nil {
 			return err
 		}
-		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Divert: c.Divert}
+		if c.InsteadOf == "" {
+			if err := checkPlace(ctx, d, needs, c.Incident); err != nil {
+				return err
+			}
+		}
+		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Divert: c.Divert, Override: c.Override}
 		book.Keep, book.HoldFirst = c.wishes()
 		if n := len(d.profile.Writes); n > 0 && c.ID == "" && (d.profile.Writes[n-1].Books || d.profile.Writes[n-1].Plans) && d.profile.Writes[n-1].Unanswered {
 			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)
@@ -77,6 +82,22 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 		}
 		return c.submit(ctx, d, w)
 	})
+}
+
+// checkPlace refuses a search that has nowhere to measure from, which would be stored and refused.
+func checkPlace(ctx context.Context, d *desk, needs []client.Need, incident string) error {
+	i := slices.IndexFunc(needs, func(n client.Need) bool { return n.Resource == "" && n.Else[0].Near == nil })
+	if i < 0 {
+		return nil
+	}
+	advice := "add --near LAT,LON, --near RESOURCE or the --incident of a registered one"
+	if incident != "" {
+		if known, err := d.incident(ctx, incident); err != nil || known.Name != "" {
+			return err
+		}
+		advice = fmt.Sprintf("%q is not among those that `emberline incident` lists, so check its name, or add --near LAT,LON or --near RESOURCE", incident)
+	}
+	return invalidIf(fmt.Errorf("the search for a %s needs a place to measure from; %s", needs[i].Else[0].Kind, advice))
 }
 
 // warnOfUnknown only warns, because a replica that is cut off may lack what the dispatcher has heard of by radio.
@@ -119,11 +140,17 @@ func warnOfUnknownOwner(ctx context.Context, d *desk, name string) {
 // needFlags say more of what a booking needs than its words do.
 type needFlags struct {
 	Else  []string `sep:"none" placeholder:"CHOICE" predictor:"resource" help:"A fallback: T-15, tender:20km, tender:20km,4x4, +1h or +30m..4h. Repeat it for more, best first."`
-	Near  string   `placeholder:"PLACE" predictor:"resource" help:"Where searches measure from, as LAT,LON or a resource. Default: the wanted resource."`
+	Near  string   `placeholder:"PLACE" predictor:"resource" help:"Where searches measure from, as LAT,LON, a resource or a registered incident. Default: the booking's incident if that is registered, or else the wanted resource."`
 	Count int      `default:"1" help:"Book this many of each."`
+
+	overrideFlag
 
 	NoKeep      bool `help:"Take the best choice at the time of the commit, even if the first answer is still free."`
 	NoHoldFirst bool `help:"At a site that is cut off, don't prefer the choices inside its hold."`
+}
+
+type overrideFlag struct {
+	Override string `env:"-" unshared:"" placeholder:"WHY" help:"For dispatchers: let no duty limit bind this, for a reason that is kept in the log."`
 }
 
 // wishes leaves open what the user has, which the client and the replica then take as a yes.
@@ -177,13 +204,18 @@ func (d *desk) knowsResource(ctx context.Context, id string) bool {
 	return !absent(err)
 }
 
-// locate reads a place: coordinates, or a resource for where that is now.
+// locate reads a place: coordinates, a resource for where that is now, or a registered incident.
 func locate(ctx context.Context, d *desk, place string) (*client.Point, error) {
 	if point, ok := phrase.ParsePoint(place); ok {
 		return &point, nil
 	}
 	if place == "" || place != d.reading.Place {
 		r, err := d.AllowStale(warnStale).Resource(ctx, place) // a replica that is behind must still take the write
+		if absent(err) {
+			if incident, _ := d.incident(ctx, place); incident.Name != "" {
+				r.Lat, r.Lon, err = incident.Lat, incident.Lon, nil
+			}
+		}
 		if err != nil {
 			return nil, fmt.Errorf("the place %q: %w", place, err)
 		}

@@ -43,7 +43,7 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 	}
 	needs, err := d.restating(book.Needs, d.reading.Worked)
 	return client.Write{Amend: &client.Amend{
-		Booking: id, IfVersion: old.Version, Needs: needs, For: book.For, Keep: book.Keep, HoldFirst: book.HoldFirst,
+		Booking: id, IfVersion: old.Version, Needs: needs, For: book.For, Keep: book.Keep, HoldFirst: book.HoldFirst, Override: book.Override,
 		Crew: ifGiven(book.Crew), Incident: ifGiven(book.Incident), Note: ifGiven(book.Note),
 	}}, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -26,8 +27,11 @@ func (f labelFlags) filter(selection selectionFlags) (client.Filter, error) {
 }
 
 type changesCmd struct {
-	Seen bool `env:"-" help:"Acknowledge what is listed, so that nobody need call you about it. Only the owner can."`
-	Past bool `help:"Also list the changes to bookings whose time has passed."`
+	Bookings []string `arg:"" optional:"" name:"booking" predictor:"booking" help:"Only the changes to these bookings."`
+	Told     bool     `env:"-" xor:"mark" help:"For dispatchers: record that you have told the owners of what is listed, as by radio. Choose that with bookings, --owner, --crew or --incident."`
+	WithTold bool     `env:"-" help:"Also list others' changes of which a dispatcher has told them."`
+	Seen     bool     `env:"-" xor:"mark" help:"Acknowledge what is listed, so that nobody need call you about it. Only the owner can."`
+	Past     bool     `help:"Also list the changes to bookings whose time has passed."`
 	labelFlags
 	selectionFlags
 	jsonFlag
@@ -35,12 +39,16 @@ type changesCmd struct {
 }
 
 func (c *changesCmd) Run(ctx context.Context, h home) error {
+	if c.Told && len(c.Bookings) == 0 && c.Owner+c.Crew+c.Incident == "" {
+		return invalidIf(errors.New("--told: say whom you have told, with bookings, --owner, --crew or --incident"))
+	}
 	return c.at(h, func(d *desk) error {
 		filter, err := c.filter(c.selectionFlags)
 		if err != nil {
 			return err
 		}
 		all, err := client.Collect(d.Changes(ctx, filter, c.view()))
+		all = c.chosen(all, client.NameIn(d.file.Bearer))
 		changes := all
 		if !c.Past {
 			changes = withoutPast(all)
@@ -50,11 +58,38 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 		} else if len(changes) < len(all) {
 			fmt.Fprintln(os.Stderr, "Changes to bookings whose time has passed are left out; --past lists them.")
 		}
-		if err := c.print(d, changes, changeRows(changes)...); err != nil || !c.Seen {
+		if err := c.print(d, changes, changeRows(changes)...); err != nil || !c.Seen && !c.Told {
 			return err
+		} else if c.Told {
+			return markTold(ctx, d, changes)
 		}
 		return acknowledgeOwn(ctx, d, changes)
 	})
+}
+
+// chosen keeps the user's own changes, told or not: those stay until they are acknowledged.
+func (c *changesCmd) chosen(all []client.Change, user string) []client.Change {
+	all = slices.DeleteFunc(all, func(change client.Change) bool {
+		return len(c.Bookings) > 0 && !slices.Contains(c.Bookings, change.Booking) && !slices.Contains(c.Bookings, change.FilledBy)
+	})
+	listed := len(all)
+	all = slices.DeleteFunc(all, func(change client.Change) bool { return change.ToldBy != "" && change.Owner != user && !c.WithTold })
+	if len(all) < listed {
+		fmt.Fprintf(os.Stderr, "The %d changes that dispatch has passed on are left out; --with-told lists them.\n", listed-len(all))
+	}
+	return all
+}
+
+func markTold(ctx context.Context, d *desk, changes []client.Change) error {
+	if slices.ContainsFunc(changes, isPending) {
+		fmt.Fprintln(os.Stderr, "A pending change stays listed, since this replica doesn't have its outcome yet.")
+		changes = slices.DeleteFunc(changes, isPending)
+	}
+	if err := d.MarkTold(ctx, changes); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Recorded %d as told. The owners' own lists keep them until they acknowledge.\n", len(changes))
+	return nil
 }
 
 func changeRows(changes []client.Change) [][]string {
@@ -67,7 +102,11 @@ func changeRows(changes []client.Change) [][]string {
 		if c.Kind == client.ChangeOutOfService {
 			was = "the same"
 		}
-		rows = append(rows, []string{c.Booking, phrase.State(c.State), phrase.Kind(c), now, was, phrase.Why(c), c.Owner, c.Crew, c.Incident})
+		kind := phrase.Kind(c)
+		if c.ToldBy != "" {
+			kind += ", told by " + c.ToldBy
+		}
+		rows = append(rows, []string{c.Booking, phrase.State(c.State), kind, now, was, phrase.Why(c), c.Owner, c.Crew, withPriority(c.Incident, c.Priority)})
 	}
 	return rows
 }
@@ -84,7 +123,7 @@ func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error
 		return err
 	}
 	if fmt.Fprintf(os.Stderr, "Acknowledged %d.\n", len(changes)); len(changes) < listed {
-		fmt.Fprintf(os.Stderr, "Only their owners can acknowledge the other %d.\n", listed-len(changes))
+		fmt.Fprintf(os.Stderr, "Only their owners can acknowledge the other %d. A dispatcher who has called them gives --told.\n", listed-len(changes))
 	}
 	if slices.ContainsFunc(changes, func(c client.Change) bool { return c.Kind == client.ChangeArchived }) {
 		fmt.Fprintln(os.Stderr, "An archived change stays listed until the acknowledgement has committed.")

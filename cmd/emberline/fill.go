@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ type fillCmd struct {
 	Kind      string   `env:"-" help:"Only the requests for this kind of unit."`
 	Note      string   `env:"-" help:"A note for the booking."`
 	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	overrideFlag
 	labelFlags
 	reachFlag
 	writeFlags
@@ -31,7 +33,7 @@ type fillCmd struct {
 func (*fillCmd) Help() string {
 	return `This books what is left of a request's time, for its owner and under its labels. A crew uses it to rebook what it has lost.
 
-Each request gets the unit that it wanted, or else the nearest that is as capable. Urgent requests choose first, and then the soonest. If a long booking has lost only a little of its time, it keeps the rest, and another unit fills the gap.
+Each request gets the unit that it wanted, or else the nearest that is as capable. Urgent requests choose first, then those of a higher priority, and then the soonest. If a long booking has lost only a little of its time, it keeps the rest, and another unit fills the gap.
 
 Repeating the command is harmless. If somebody fills the same request elsewhere, the later booking is rejected as filled.`
 }
@@ -40,10 +42,10 @@ func (c *fillCmd) check() error {
 	switch {
 	case c.All == (c.Request != ""):
 		return errors.New("give either a request, or --all")
-	case c.All && (c.ID != "" || c.Urgent || len(c.Divert) > 0):
-		return errors.New("--id, --urgent and --divert are for one request")
-	case c.DryRun && (len(c.Resources) > 0 || len(c.Divert) > 0):
-		return errors.New("--dry-run shows which units Emberline would choose, so it takes no unit and no --divert")
+	case c.All && (c.ID != "" || c.Urgent || len(c.Divert) > 0 || c.Override != ""):
+		return errors.New("--id, --urgent, --divert and --override are for one request")
+	case c.DryRun && (len(c.Resources) > 0 || len(c.Divert) > 0 || c.Override != ""):
+		return errors.New("--dry-run shows which units Emberline would choose, so it takes no unit, no --divert and no --override")
 	}
 	return nil
 }
@@ -87,8 +89,10 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	switch {
 	case len(c.Resources) > 0 && len(c.Resources) != len(o.Needs):
 		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(o.Needs), o.Request))
-	case len(c.Resources) > 0 || len(c.Divert) > 0:
+	case len(c.Resources) > 0 || len(c.Divert) > 0 || c.Override != "":
 		o.Book = c.bookAsNamed(d, o.Unfilled)
+	case o.Divert != nil:
+		return nil, exitError{exitRejected, errors.New(phrase.Plain("it gets " + offerWords(o)))}
 	case o.Book == nil:
 		return nil, exitError{exitRejected, fmt.Errorf("nothing was booked: nothing as capable is free within %v km; give a wider --within, or name a unit", c.Within)}
 	case o.KeepsRest:
@@ -103,7 +107,7 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 
 // bookAsNamed asks for the units that the user has named, or else for the request's own.
 func (c *fillCmd) bookAsNamed(d *desk, u client.Unfilled) *client.Book {
-	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew}
+	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Override: c.Override}
 	if d.isAnothers(u.Owner) {
 		book.For = u.Owner
 	}
@@ -196,7 +200,7 @@ func offerRows(offers []client.Offer, results []client.Result) (rows [][]string)
 		if o.Urgent {
 			o.Request += " URGENT"
 		}
-		rows = append(rows, []string{o.Request, o.Incident, o.Owner, o.Crew, strings.Join(slices.Compact(wanted), ", "), when.In(time.Local), gets})
+		rows = append(rows, []string{o.Request, withPriority(o.Incident, o.Priority), o.Owner, o.Crew, strings.Join(slices.Compact(wanted), ", "), when.In(time.Local), gets})
 	}
 	return rows
 }
@@ -208,6 +212,9 @@ func isAsOffered(o client.Offer, r client.Result) bool {
 func offerWords(o client.Offer) string {
 	if o.Book == nil && len(o.MayBeFilledBy) > 0 {
 		return "nothing, since it " + mayBeFilled(o.Unfilled)
+	}
+	if o.Divert != nil {
+		return "nothing, since none as capable is free; " + diversionWords(o)
 	}
 	var kept, words []string
 	for _, u := range o.Units {
@@ -228,4 +235,26 @@ func offerWords(o client.Offer) string {
 		return "keeps " + strings.Join(slices.Compact(kept), ", ") + ", with " + others
 	}
 	return cmp.Or(others, "nothing, since none as capable is free")
+}
+
+// diversionWords ends with the command that would carry it out.
+func diversionWords(o client.Offer) string {
+	var units, losers, flags []string
+	for _, u := range o.Divert.Units {
+		units = append(units, shellWord(u.Resource))
+	}
+	for _, b := range o.Divert.Bookings {
+		losers, flags = append(losers, fmt.Sprintf("%s (%s)", cmp.Or(b.Crew, b.Owner), cmp.Or(b.Incident, "no incident"))), append(flags, "--divert "+b.ID)
+	}
+	return fmt.Sprintf("to take from %s: emberline fill %s %s", strings.Join(losers, " and "), o.Booking, strings.Join(append(units, flags...), " "))
+}
+
+var plainWord = regexp.MustCompile(`^[\w.@:+=/][\w.@:+=/-]*$`)
+
+// shellWord quotes a user's text for a command that may be pasted.
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

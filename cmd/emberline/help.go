@@ -32,7 +32,9 @@ A write that is malformed or of a later release must have been rejected, and is 
 Of a log that --keep-log has truncated, it checks only that commits have no gaps, that each id took effect once, and that each remaining write got slots that it asked for. That wouldn't catch a double booking, so it exits with 9.`
 }
 
-const fleetFileHelp = `A fleet may be a table as spreadsheets save it: UTF-8, or UTF-16 with its byte-order mark, with commas, semicolons, tabs or | between the cells. Blank rows, and titles above the header, are passed over. A total or a note below the table is refused. A row may leave out empty cells after its position. Other columns are ignored in a row that has in_service. Elsewhere they must be empty, or named with --ignore.
+const fleetFileHelp = `A fleet may be a table as spreadsheets save it: UTF-8, or UTF-16 with its byte-order mark, with commas, semicolons, tabs or | between the cells. Blank rows, and titles above the header, are passed over. A total or a note below the table is refused. A row may leave out empty cells after its position.
+
+Other columns become attributes: "Tank Capacity" is tank_capacity, which a condition reads as attrs.tank_capacity. A unit has up to 32, of up to 200 bytes each. An empty cell erases one, and those for which the file has no column stay. --ignore leaves a column out. In a row without in_service, a cell such as "broken" or "in the shop" is refused.
 
 Case, spaces, punctuation and a remark in brackets don't matter in a heading. Where the usual one is absent, these will do: unit id, resource id, latitude, longitude, long, lng, tag, status, out of service.
 
@@ -43,7 +45,7 @@ Case, spaces, punctuation and a remark in brackets don't matter in a heading. Wh
   in_service  yes or no, true or false, 1 or 0, or words such as "available"
               and "out of service". An empty cell changes nothing.
 
-GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
+GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service, and any attributes. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
 
 Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. A row without tags and service is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
 

@@ -68,6 +68,7 @@ func historyRow(e *client.Entry) []string {
 // askedBy words a write about a booking.
 func askedBy(w *client.Write) (asked, note string) {
 	var words []string
+	var override string
 	describe := func(verb string, needs []client.Need, owner string) {
 		words = []string{verb}
 		for _, n := range needs {
@@ -82,9 +83,10 @@ func askedBy(w *client.Write) (asked, note string) {
 		if describe("book", w.Book.Needs, w.Book.For); len(w.Book.Divert) > 0 {
 			words = append(append(words, "diverting"), w.Book.Divert...)
 		}
-		note = w.Book.Note
+		note, override = w.Book.Note, w.Book.Override
 	case w.Amend != nil:
 		describe("amend", w.Amend.Needs, w.Amend.For)
+		override = w.Amend.Override
 		for i, label := range []*string{w.Amend.Crew, w.Amend.Incident, w.Amend.Note} {
 			if label != nil {
 				words = append(words, fmt.Sprintf("%s %q", []string{"crew", "incident", "note"}[i], *label))
@@ -94,6 +96,9 @@ func askedBy(w *client.Write) (asked, note string) {
 		words = []string{"cancel"}
 	case w.Release != nil:
 		words = []string{"release"}
+	}
+	if override != "" {
+		note += " (overrides the duty limits: " + override + ")"
 	}
 	return cmp.Or(strings.Join(words, " "), "(no longer kept)"), strings.TrimSpace(w.Note + " " + note)
 }

@@ -1,104 +1,118 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"time"
 
 	"emberline/client"
+	"emberline/internal/exchange"
 	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
-// endingsNamedMax is how many bookings the question names.
-const endingsNamedMax = 30
-
-// incidentFlags let a cancel or a release end many bookings.
-type incidentFlags struct {
-	Incident string `env:"-" unshared:"" help:"In place of an id: all the bookings of this incident. You are asked first."`
-	Crew     string `env:"-" unshared:"" help:"With --incident: only this crew's."`
-	Mine     bool   `env:"-" unshared:"" help:"With --incident: only those that your token's name owns."`
-	During   string `env:"-" unshared:"" placeholder:"WINDOW" help:"With --incident: only those that overlap this window."`
-	Yes      bool   `env:"-" unshared:"" help:"With --incident: don't ask."`
+type incidentCmd struct {
+	List   incidentListCmd   `cmd:"" default:"withargs" help:"List the registered incidents, by priority."`
+	Put    incidentPutCmd    `cmd:"" help:"Register an incident, or change its place or its priority."`
+	Remove incidentRemoveCmd `cmd:"" help:"Take an incident out of the register. Its bookings stay."`
 }
 
-// check refuses a command that names both a booking and an incident, or neither.
-func (f incidentFlags) check(booking string, version versionFlag, write writeFlags) error {
-	switch byIncident := f.Incident != ""; {
-	case byIncident == (booking != ""):
-		return invalidIf(errors.New("give either the id of a booking, or --incident"))
-	case !byIncident && f != incidentFlags{}:
-		return invalidIf(errors.New("--crew, --mine, --during and --yes go with --incident"))
-	case byIncident && fold.Key(f.Incident) == "":
-		return invalidIf(errors.New("--incident: the name is blank"))
-	case byIncident && (version.IfVersion != "" || write.ID != "" || write.Urgent):
-		return invalidIf(errors.New("--if-version, --id and --urgent are for one booking"))
-	}
-	return nil
+func (*incidentCmd) Help() string {
+	return `The searches of a registered incident's bookings measure from its place, unless they have --near. Its priority orders the lists and suggests diverts, and never changes a result.
+
+Examples:
+  emberline incident put Cedar 44.06,-121.31 --priority 1
+  emberline incident put Cedar --priority 3`
 }
 
-// An ending is the time from which an incident's bookings give their units back. What was worked before always stays.
-type ending struct {
-	from   time.Time
-	stated bool // otherwise it is the present, and goes by the replica's clock
+type incidentListCmd struct {
+	viewFlag
+	jsonFlag
+	clientFlags
 }
 
-// write returns what ends a booking, provided that it is still as the user was shown it. A release that leaves nothing cancels.
-func (e ending) write(b client.Booking) (w client.Write, verb string) {
-	if w.Release = (&client.Release{Booking: b.ID, IfVersion: b.Version}); e.stated {
-		w.Release.At = e.from
-	}
-	if phrase.Span(b.Slots).Start.Before(e.from) {
-		return w, "release"
-	}
-	return w, "cancel"
-}
-
-// end ends the selected bookings, once the user has seen them and agreed.
-func (f incidentFlags) end(ctx context.Context, d *desk, e ending, flags *notedFlags) error {
-	selection := selectionFlags{During: f.During}
-	filter, err := labelFlags{Incident: f.Incident, Crew: f.Crew, Mine: f.Mine}.filter(selection)
-	if err != nil {
-		return err
-	}
-	bookings, err := selection.selected(ctx, d, filter)
-	if err != nil {
-		return err
-	}
-	bookings = slices.DeleteFunc(bookings, func(b client.Booking) bool {
-		return b.Status != client.Active || !phrase.Span(b.Slots).End.After(e.from)
+func (c *incidentListCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		incidents, err := d.Incidents(ctx, c.view())
+		if err != nil {
+			return err
+		}
+		rows := [][]string{{"INCIDENT", "PRIORITY", "PLACE", "STATE"}}
+		for _, i := range incidents {
+			priority := "-"
+			if i.Priority != 0 {
+				priority = fmt.Sprint(i.Priority)
+			}
+			rows = append(rows, []string{i.Name, priority, fmt.Sprintf("%.4f,%.4f", i.Lat, i.Lon), phrase.State(i.State)})
+		}
+		return c.print(d, incidents, rows...)
 	})
-	if len(bookings) == 0 {
-		return exitError{exitNotFound, fmt.Errorf("nothing was changed: this replica knows no such booking of %q with time to give back", f.Incident)}
-	}
-	s, verbs := series{again: "Repeating the command is harmless."}, map[string]int{}
-	for i, b := range bookings {
-		if span := phrase.Span(b.Slots); span.Start.Before(d.minute()) && (!span.Start.Before(e.from) || !span.End.After(d.minute())) {
-			return invalidIf(fmt.Errorf("nothing was changed: --at %s would erase time that %s has worked (%s); name a later time with its day, or release that booking by its id",
-				e.from.Local().Format("2006-01-02T15:04"), b.ID, span.In(time.Local)))
+}
+
+type incidentPutCmd struct {
+	Incident string `arg:"" help:"Its name, as bookings give it."`
+	Place    string `arg:"" optional:"" predictor:"resource" help:"Where it is, as LAT,LON or a resource that is there. Default: where it was."`
+	Priority *int32 `env:"-" unshared:"" help:"1 is the highest, 5 the lowest, and 0 is none. Default: as it was."`
+	Far      bool   `env:"-" unshared:"" help:"Take a place that looks like a mistake: 0,0, or one that is thousands of km from the fleet."`
+	notedFlags
+}
+
+func (c *incidentPutCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		old, err := d.incident(ctx, c.Incident)
+		if err != nil {
+			return err
+		} else if old.Name == "" && c.Place == "" {
+			return invalidIf(fmt.Errorf("%q is not registered here, so give its place too", c.Incident))
 		}
-		w, verb := e.write(b)
-		w.Note = flags.Note
-		s.add(w, verb+" "+b.ID)
-		if verbs[verb]++; i < endingsNamedMax && !f.Yes {
-			fmt.Fprintln(os.Stderr, phrase.Plain(fmt.Sprintf("%-7s  %s  %s  %s", verb, b.ID, phrase.Booking(b, time.Local), b.Crew)))
-		} else if i == endingsNamedMax && !f.Yes {
-			fmt.Fprintf(os.Stderr, "and %d more\n", len(bookings)-i)
+		put := &client.PutIncident{Name: c.Incident, Lat: old.Lat, Lon: old.Lon, Priority: *cmp.Or(c.Priority, &old.Priority)}
+		if c.Place != "" {
+			at, err := locate(ctx, d, c.Place)
+			if err != nil {
+				return err
+			}
+			fleet, _, _ := d.fleet(ctx) // if the replica can't be read, the write reports that
+			if err := exchange.AreaOf(fleet, nil).Doubt(*at); err != nil && !c.Far {
+				return invalidIf(fmt.Errorf("%s was not registered: %w; give --far if it is really there", c.Incident, err))
+			}
+			put.Lat, put.Lon = at.Lat, at.Lon
 		}
+		return c.submit(ctx, d, client.Write{PutIncident: put})
+	})
+}
+
+type incidentRemoveCmd struct {
+	Incident string `arg:"" help:"Its name."`
+	notedFlags
+}
+
+func (c *incidentRemoveCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		if known, err := d.incident(ctx, c.Incident); err != nil {
+			return err
+		} else if known.Name == "" && d.profile.Find(c.ID) == nil {
+			return exitError{exitNotFound, fmt.Errorf("%q is not registered here; `emberline incident` lists those that are", c.Incident)}
+		}
+		return c.submit(ctx, d, client.Write{PutIncident: &client.PutIncident{Name: c.Incident, Remove: true}})
+	})
+}
+
+// incident returns the registered one of a name, even from a replica that is behind. It has no name if there is none.
+func (d *desk) incident(ctx context.Context, name string) (client.Incident, error) {
+	all, err := d.AllowStale(func() {}).Incidents(ctx, client.Timeout(0))
+	if i := slices.IndexFunc(all, func(i client.Incident) bool { return fold.Same(i.Name, name) }); i >= 0 {
+		return all[i], nil
+	} else if absent(err) { // as at release 0.3.1
+		err = nil
 	}
-	what := fmt.Sprintf("This cancels %d bookings of %q, and releases %d from %s.", verbs["cancel"], f.Incident, verbs["release"], e.from.Local().Format("Mon 2006-01-02 15:04 MST"))
-	if !f.Yes && (flags.JSON || !confirm(what+" Go on?")) {
-		return invalidIf(errors.New("nothing was changed. " + what + " If you mean that, give --yes"))
+	return client.Incident{}, err
+}
+
+// withPriority adds an incident's priority to its name.
+func withPriority(incident string, priority int32) string {
+	if priority == 0 {
+		return incident
 	}
-	if err = s.run(ctx, d, flags.waitFlags, flags.jsonFlag); errors.Is(err, client.ErrDenied) && !f.Mine {
-		return fmt.Errorf("%w\nWith --mine the command takes only your own bookings", err)
-	}
-	// The writes are made, so a list that can't be read is no failure.
-	if open, _ := client.Collect(d.Unfilled(ctx, client.UnfilledFilter{Incident: f.Incident, Crew: f.Crew, Mine: f.Mine})); len(open) > 0 {
-		fmt.Fprintf(os.Stderr, "The incident still has unfilled requests (%d). `emberline unfilled` lists them, and `emberline cancel BOOKING` withdraws one.\n", len(open))
-	}
-	return err
+	return fmt.Sprintf("%s (P%d)", incident, priority)
 }

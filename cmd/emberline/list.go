@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"emberline/client"
 	"emberline/internal/phrase"
@@ -66,19 +68,27 @@ func (c *listCmd) listFleet(ctx context.Context, d *desk) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]string{fleetHeader()}
-	for _, r := range fleet {
-		rows = append(rows, fleetRow(r))
-	}
-	return c.print(d, fleet, rows...)
+	return c.print(d, fleet, fleetRows(fleet...)...)
 }
 
-func fleetHeader() []string { return []string{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS"} }
-
-func fleetRow(r client.Listing) []string {
-	service := "in"
-	if !r.InService {
-		service = "OUT"
+// fleetRows begins with the headings.
+func fleetRows(fleet ...client.Listing) [][]string {
+	rows := [][]string{{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS"}}
+	described := slices.ContainsFunc(fleet, func(r client.Listing) bool { return len(r.Attributes) > 0 })
+	if described {
+		rows[0] = append(rows[0], "ATTRIBUTES")
 	}
-	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags)}
+	for _, r := range fleet {
+		service := "in"
+		if !r.InService {
+			service = "OUT"
+		}
+		var attributes []string
+		for _, name := range slices.Sorted(maps.Keys(r.Attributes)) {
+			attributes = append(attributes, name+"="+shellWord(r.Attributes[name]))
+		}
+		row := []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags), strings.Join(attributes, " ")}
+		rows = append(rows, row[:len(rows[0])])
+	}
+	return rows
 }

@@ -44,12 +44,15 @@ type cli struct {
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
 	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON, or bookings from CSV."`
-	Export       exportCmd                    `cmd:"" group:"Booking:" help:"Export bookings as CSV or iCalendar."`
+	Export       exportCmd                    `cmd:"" group:"Booking:" help:"Export bookings as CSV or iCalendar, or the fleet as CSV."`
 	Audit        auditCmd                     `cmd:"" group:"Booking:" help:"Execute the log again, and compare with the recorded results."`
 	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`
 	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
 
 	Hold         holdCmd         `cmd:"" group:"Dispatching:" help:"Set resources aside for a site, so that what it books while cut off stands."`
+	Incident     incidentCmd     `cmd:"" group:"Dispatching:" help:"Register an incident with its place and priority, or list them."`
+	Limit        limitCmd        `cmd:"" group:"Dispatching:" help:"List or set the most hours for which a unit may be booked."`
+	Warnings     warningsCmd     `cmd:"" group:"Dispatching:" help:"List the units that are booked beyond a duty limit, or for slots too far apart."`
 	OutOfService outOfServiceCmd `cmd:"" group:"Dispatching:" help:"Take a resource out of service for a window. Cancel the write's id to end that."`
 	Move         moveCmd         `cmd:"" group:"Dispatching:" help:"Say where a resource is now."`
 

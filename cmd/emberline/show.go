@@ -78,7 +78,7 @@ func (c *showCmd) showResource(ctx context.Context, d *desk, view client.Option,
 	if err != nil && !absent(err) { // with --final, the resource may be only tentative
 		return err
 	}
-	rows := [][]string{fleetHeader(), fleetRow(r)}
+	rows := fleetRows(r)
 	for _, w := range windows {
 		when := phrase.Window{Start: w.Start, End: w.End}.In(time.Local)
 		rows = append(rows, []string{fmt.Sprintf("Out of service %s  %s  %s  %s", when, w.ID, phrase.State(w.State), w.Note)})
@@ -99,6 +99,9 @@ func bookingDetails(b client.Booking) [][]string {
 		if strings.TrimSpace(row[1]) != "" {
 			rows = append(rows, row)
 		}
+	}
+	for _, w := range b.Warnings {
+		rows = append(rows, []string{"Warning", phrase.Warning(w, time.Local)})
 	}
 	return rows
 }

@@ -26,7 +26,7 @@ type tokenIssueCmd struct {
 	Name     string   `arg:"" optional:"" help:"Whom it is for; writes record this. Away from the cluster's authority it becomes NAME@SITE."`
 	From     *os.File `env:"-" unshared:"" xor:"many" placeholder:"FILE" predictor:"file" help:"In place of a name: a CSV file with the column name, and perhaps rights and expires. It prints those with a token for each, or none if any row is bad."`
 	Out      string   `env:"-" unshared:"" placeholder:"FILE" predictor:"file" help:"With --from: write the tokens to this new file, which only you can read."`
-	Rights   string   `default:"crew" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin. The last two can be issued only where the cluster's authority is kept."`
+	Rights   string   `default:"crew" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin; or for a program read, track (also move units) or backup. All but crew can be issued only where the cluster's authority is kept."`
 	Expires  string   `placeholder:"WHEN" help:"How long it lasts, as in 720h, or the day on which it no longer works, as in 2027-11-01. Default: for ever."`
 	CodeAt   string   `xor:"many" placeholder:"URL" help:"Print a short code and a QR code in place of the token. They sign one phone in at the replica with this address, within five minutes."`
 	Identity string   `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`

@@ -91,7 +91,7 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 				return err
 			}
 			when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
-			rows = append(rows, []string{u.Request, u.Incident, wantedBy(n, count), when, free, whyUnfilled(u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+			rows = append(rows, []string{u.Request, withPriority(u.Incident, u.Priority), wantedBy(n, count), when, free, whyUnfilled(u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
 		}
 	}
 	if len(requests) == 0 {
@@ -140,11 +140,14 @@ func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, 
 	const shown = 3
 	like, err := c.searchFor(ctx, d, u, n)
 	n, ahead := stillToCome(n, d.reading.Now)
-	if err != nil || like.Kind == "" || !ahead {
+	if err != nil || like.Kind == "" || like.Near == nil || !ahead {
 		return "-", err
 	}
 	var free []string
 	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags}
+	if strings.Contains(like.Where, "attrs.") { // release 0.3.1 takes no condition here
+		search.Where = like.Where
+	}
 	for r, err := range d.Available(ctx, search, c.view(), client.PageSize(shown)) {
 		if err != nil {
 			return "", err

@@ -204,6 +204,10 @@ var decodeOptions = json.JoinOptions(
 			*m = client.Move{Lat: math.NaN(), Lon: math.NaN()}
 			return errors.ErrUnsupported
 		}),
+		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, i *client.PutIncident) error {
+			*i = client.PutIncident{Lat: math.NaN(), Lon: math.NaN()}
+			return errors.ErrUnsupported
+		}),
 		json.UnmarshalFromFunc(refuseNull[float64]),
 		json.UnmarshalFromFunc(refuseNull[bool]),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, r *client.Resource) error {

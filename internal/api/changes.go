@@ -27,19 +27,20 @@ var (
 	onParam       = param{name: "resources", schema: text, doc: "leave it out for all, or give the ids of up to 1000 resources" + listRemedy}
 	steadyParam   = param{name: "steady", schema: yes, doc: "give true for an order that no amend changes, or leave it out for the order by start"}
 	apartParam    = param{name: "apart", schema: yes, doc: "give true for each booking's own change, even if it was lost and its request has been filled again; or leave it out"}
+	untoldParam   = param{name: "untold", schema: yes, doc: "give true to leave out the changes of which a dispatcher has told the owner, or leave it out"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )
 
 func (rd *reader) listRoutes() []route {
 	params := reading(ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
 	return []route{{
-		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: rd.listBookings,
+		method: http.MethodGet, path: "/v1/bookings", rights: trust.Read, serve: rd.listBookings,
 		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start; or all that have changed since a commit",
 		params: slices.Concat(params, []param{onParam, steadyParam, sinceParam}), answer: client.BookingsPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
-		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
-		params: slices.Concat(params, []param{apartParam}), answer: client.ChangesPage{}, problems: []int{http.StatusGone},
+		method: http.MethodGet, path: "/v1/changes", rights: trust.Read, serve: rd.listChanges,
+		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first; for several owners, by priority before that",
+		params: slices.Concat(params, []param{apartParam, untoldParam}), answer: client.ChangesPage{}, problems: []int{http.StatusGone},
 	}}
 }
 
@@ -58,9 +59,10 @@ func (c *call) filter() state.Filter {
 // changesFilter gives a crew its own changes, unless it asks for others.
 func (c *call) changesFilter() state.Filter {
 	f := c.filter()
-	if f.Joined = !c.query.flag(apartParam); f.Labels == (state.Labels{}) && c.caller.Rights < trust.Dispatcher {
+	if f.Joined = !c.query.flag(apartParam); f.Labels == (state.Labels{}) && !c.oversees() {
 		f.Owner = c.caller.Name
 	}
+	f.Untold, f.ByPriority = c.query.flag(untoldParam), f.Owner == ""
 	return f
 }
 
@@ -119,6 +121,9 @@ func (rd *reader) listChanges(c *call) (any, error) {
 			if *sent = ChangeOf(change, c.readAt); sent.OutOfService {
 				sent.SlotsOut = slotsOut(view, slotsAsStored(sent.Now), now)
 			}
+			if filter.ByPriority {
+				sent.Priority = priorityOf(view, sent.Incident)
+			}
 			view.Spend(workPerChange)
 		}
 	})
@@ -151,6 +156,9 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 		Booking: c.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Now), Asked: askedOf(c.Asked),
 		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.MarkOf(c, uint64(readAt)))),
 		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Request: c.Request, OutOfService: c.OutOfService, Past: c.Past,
+	}
+	if c.Told != nil {
+		sent.ToldBy, sent.ToldAt = c.Told.By, secondOf(c.Told.At)
 	}
 	if b := c.FilledBy; b != nil {
 		sent.Kind, sent.FilledBy, sent.Request, sent.Asked = client.ChangeRefilled, b.ID, "", nil
@@ -198,14 +206,14 @@ func seenAsSent(marks []changes.Mark) *client.Seen {
 	return seen
 }
 
-func marksOf(seen *client.Seen) ([]changes.Mark, *client.Problem) {
+func marksOf(operation string, seen *client.Seen) ([]changes.Mark, *client.Problem) {
 	marks := make([]changes.Mark, 0, len(seen.Marks))
 	for i, joined := range seen.Marks {
 		for given := range strings.SplitSeq(joined, markSeparator) {
 			row, err := opaque.DecodeString(given)
 			mark, sound := changes.ReadMark(string(row))
 			if err != nil || !sound {
-				return nil, within("seen", fieldProblem(booking.NotAMark(i)))
+				return nil, within(operation, fieldProblem(booking.NotAMark(i)))
 			}
 			marks = append(marks, mark)
 		}

@@ -12,7 +12,7 @@ var descriptions = map[string]string{
 		"Each booking there has its `crew`, `incident`, `owner`, `by` and `covered`.",
 	"GET /v1/outages": "The booked slots whose `resource` is out of service within the window, acknowledged or not, each as in a timeline. " +
 		"`limit` counts the resources that a page looks at, so a page may be empty and still have a `next`.",
-	"GET /v1/availability": "`{\"resources\": […]}` that are in service, free and not on hold for another site, nearest first, each with `distance_km`. " +
+	"GET /v1/availability": "`{\"resources\": […]}` that are in service, free, within their duty limits and not on hold for another site, nearest first, each with `distance_km`. " +
 		"`tags` are separated by commas, and must all be present.",
 	"GET /v1/bookings": "With `since`, this is a feed for a mirror: each booking that a later commit has changed, once, with its note and whatever its status. " +
 		"It has only what is committed, and takes no filter. Store the answer's `commit` and give it as the next `since`, at any replica. " +
@@ -28,6 +28,8 @@ var descriptions = map[string]string{
 		"A request gets one booking however often that is done. A crew is given only its own requests.",
 	"GET /v1/history": "Each book, amend, release, cancel and divert that has become final since that time, in order, and then those that are tentative here. " +
 		"A filter selects one by what the booking had before or after it. Every replica serves it.",
+	"GET /v1/warnings": "Each is about bookings that stand all the same. Without `from` the window begins now. " +
+		"A journey is taken to be a straight line between two registered incidents, at the unit's attribute `speed_kmh` or else at 100 km/h.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",
@@ -38,9 +40,9 @@ var descriptions = map[string]string{
 	"GET /v1/carry":          "A carried file. For dispatchers.",
 	"POST /v1/carry": "Checks and applies the carried file in the body, and counts what was new. " +
 		"400 if it is damaged or foreign; 409 if this replica can't take it yet. For dispatchers.",
-	"GET /v1/backup": "A backup. For administrators. 503 while the replica lacks what it should have. " +
+	"GET /v1/backup": "A backup. For the rights `backup` or `admin`. 503 while the replica lacks what it should have. " +
 		"A voter lets its camps forget an archived season once it has sent the whole of a backup that has the archive.",
-	"POST /v1/backup": "Tells a voter that the backup which it last sent with `unconfirmed` is saved, and answers with its status. For administrators.",
+	"POST /v1/backup": "Tells a voter that the backup which it last sent with `unconfirmed` is saved, and answers with its status. For the rights `backup` or `admin`.",
 	"GET /v1/replicas": "At a voter, this lists every replica as last heard of, `silent_s` ago. " +
 		"Each has its `name`, `site`, `role`, `version` and `level_max`, its `commit`, and its `lag` behind what is committed now. " +
 		"`tentative` counts the writes that awaited their commit there, and `waited_s` is the age that the oldest had reached. " +

@@ -20,7 +20,7 @@ func (g *gate) verify(token string) (trust.Caller, error) {
 }
 
 // authorize sets the call's bearer and caller.
-func (g *gate) authorize(c *call, needed trust.Rights) error {
+func (g *gate) authorize(c *call, rt route) error {
 	scheme, bearer, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem(http.StatusUnauthorized, "Authorization", "no bearer token", "send Authorization: Bearer TOKEN")
@@ -30,10 +30,15 @@ func (g *gate) authorize(c *call, needed trust.Rights) error {
 	if c.caller, err = g.judge(c.bearer); err != nil {
 		return err
 	}
-	if c.caller.Rights < needed {
-		return forbidden("Authorization", needed)
+	if rights := c.caller.Rights; !rights.Allows(rt.rights) && !(rt.writes && rights == trust.Track) { // each write is judged too
+		return forbidden("Authorization", rt.rights)
 	}
 	return nil
+}
+
+// oversees reports whether the caller's lists are about everybody, unless it asks for less.
+func (c *call) oversees() bool {
+	return c.caller.Rights >= trust.Dispatcher || c.caller.Rights < trust.Crew
 }
 
 // judge says whose a token is, if it is good just now.

@@ -19,11 +19,11 @@ var siteParam = param{name: "site", schema: text, doc: "give the name of a site,
 
 func (rd *reader) holdRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/holds", rights: trust.Crew, serve: rd.listHolds,
+		method: http.MethodGet, path: "/v1/holds", rights: trust.Read, serve: rd.listHolds,
 		name: "list-holds", summary: "The resources that are set aside for sites, by id",
 		params: reading(siteParam, afterParam, limitParam), answer: client.HoldsPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}/service-windows", rights: trust.Crew, serve: rd.listServiceWindows,
+		method: http.MethodGet, path: "/v1/resources/{id}/service-windows", rights: trust.Read, serve: rd.listServiceWindows,
 		name: "list-service-windows", summary: "The times for which a resource is out of service, by start",
 		params: reading(idParam, fromParam, toParam), answer: client.ServiceWindows{}, problems: []int{http.StatusNotFound},
 	}}

@@ -52,7 +52,7 @@ func (rd *reader) offersCallOf(c *call) offersCall {
 		asked.terms.WithinM, p = metresOf(q.number(reachParam))
 		q.fail(p)
 	}
-	if c.caller.Rights < trust.Dispatcher {
+	if !c.oversees() {
 		if asked.filter.Owner = cmp.Or(asked.filter.Owner, c.caller.Name); asked.filter.Owner != c.caller.Name {
 			q.fail(forbidden(ownerParam.name, trust.Dispatcher))
 		}
@@ -81,14 +81,16 @@ func (rd *reader) listOffers(c *call) (any, error) {
 	var requests []state.Unfilled
 	var mayBeFilledBy [][]client.Booking
 	var stock *fill.Stock
-	var noted []string // for each of the first requests, while they are urgent: the write that has its note
+	var incidents []*state.Incident // of each request
+	var noted []string              // for each of the first requests, while they are urgent: the write that has its note
 	// A request that may have its unit already gets an offer only if it is asked for by name.
 	inDoubt := func(i int) bool { return len(mayBeFilledBy[i]) > 0 && asked.request == "" }
 	err := rd.read(c, func(view state.Reader) {
 		requests, answer.More = asked.requests(view)
-		mayBeFilledBy = make([][]client.Booking, len(requests))
+		mayBeFilledBy, incidents = make([][]client.Booking, len(requests)), make([]*state.Incident, len(requests))
 		doubles, open := view.Doubles(asked.filter.Owner, asked.terms.Now), make([]*state.Unfilled, len(requests))
 		for i := range requests {
+			incidents[i] = view.Incident(requests[i].Incident)
 			if mayBeFilledBy[i], open[i] = bookingsNamed(view, doubles.MayFill(&requests[i]), asked.terms.Now), &requests[i]; inDoubt(i) {
 				open[i] = new(state.Unfilled)
 			}
@@ -110,6 +112,10 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		}
 		if *count++; *count <= asked.most {
 			offer := offerOf(&requests[i], &offers[i], c.caller.Name)
+			moveToIncident(&offer.Unfilled, incidents[i])
+			if d := offers[i].Divert; d != nil && c.oversees() {
+				offer.Divert = rd.diversionOf(c, &requests[i], d)
+			}
 			if offer.MayBeFilledBy = mayBeFilledBy[i]; i < len(noted) {
 				record, _ := rd.node.Result(noWait, &c.session, c.query.view, noted[i]) // the offer is worth having without it
 				offer.Note = record.Note
@@ -118,6 +124,21 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		}
 	}
 	return &answer, err
+}
+
+// diversionOf reads the bookings that would lose. If one has gone meanwhile, the next offer will be another.
+func (rd *reader) diversionOf(c *call, u *state.Unfilled, d *fill.Diversion) *client.Diversion {
+	offer := offerOf(u, &fill.Offer{Parts: d.Parts}, c.caller.Name)
+	sent := &client.Diversion{Units: offer.Units, Book: *offer.Book}
+	sent.Book.Divert = d.Bookings
+	for i, unit := range sent.Units { // without a search, so that it takes just what was shown
+		sent.Book.Needs[i] = client.Need{Resource: unit.Resource, Start: unit.Start, End: unit.End}
+	}
+	err := rd.read(c, func(view state.Reader) { sent.Bookings = bookingsNamed(view, d.Bookings, rd.now()) })
+	if err != nil || slices.ContainsFunc(sent.Bookings, func(b client.Booking) bool { return b.ID == "" || b.Status != client.Active }) {
+		return nil
+	}
+	return sent
 }
 
 func offerOf(u *state.Unfilled, o *fill.Offer, caller string) client.Offer {

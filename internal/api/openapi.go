@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"emberline/client"
+	"emberline/internal/trust"
 )
 
 // Document returns the OpenAPI document that a replica serves.
@@ -68,6 +69,9 @@ func (rt route) operation(schemas huma.Registry) *huma.Operation {
 	if rt.rights != anybody {
 		op.Security = []map[string][]string{{"bearer": {}}}
 		problems = slices.Concat(problems, []int{http.StatusUnauthorized})
+	}
+	if rt.rights != anybody && rt.rights != trust.Read {
+		problems = slices.Concat(problems, []int{http.StatusForbidden})
 	}
 	if !rt.sessionless {
 		params = slices.Concat(params, []param{sessionParam})

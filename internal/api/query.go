@@ -75,6 +75,8 @@ var (
 
 	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
 	tagsParam   = param{name: "tags", schema: text, doc: "give tags that must all be present" + listRemedy}
+	whereParam  = param{name: "where", schema: text, doc: "give a condition as in a fallback, such as attrs.capacity >= 3000, or leave it out"}
+	bareParam   = param{name: "bare", schema: yes, doc: "give true for the resources without their attributes, or leave it out"}
 	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
 	lonParam    = param{name: "lon", required: true, schema: longitude, doc: "give degrees east"}
 	withinParam = param{name: "within_km", required: true, schema: radius, doc: "give a radius in kilometres"}

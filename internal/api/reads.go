@@ -12,10 +12,12 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/warn"
 )
 
 // A reader serves the routes that show the state or the log within a client's session.
@@ -94,6 +96,7 @@ func (rd *reader) getBooking(c *call) (any, error) {
 		forgotten = view.Forgot(id) != state.No
 		if b, found = view.Booking(id); found {
 			answer = labelledOf(view, b, rd.now())
+			answer.Warnings = warningsOf(warn.OfBooking(view, id))
 			// A waiting write may have lost its id, so it can't give its note to a booking that is final.
 			noted, taken := view.Lookup(b.Noted)
 			ahead = !taken && view.Forgot(b.Noted) == state.No || taken && noted.Commit == 0 && !b.Tentative
@@ -149,14 +152,21 @@ func cut[T any](items []T, limit int) (page []T, more bool) {
 	return items[:min(limit, len(items))], len(items) > limit
 }
 
+// attributeBytesPerWork is how much of them is spelt out in one unit of a state.Meter.
+const attributeBytesPerWork = 16
+
 func (rd *reader) listResources(c *call) (any, error) {
-	after, limit := c.query.text(afterParam), c.query.limit()
+	after, limit, bare := c.query.text(afterParam), c.query.limit(), c.query.flag(bareParam)
 	var page client.FleetPage
 	err := rd.read(c, func(view state.Reader) {
 		resources, more := cut(view.Resources(after, limit+1), limit)
 		page.Resources = make([]client.Listing, len(resources))
 		for i, r := range resources {
+			if bare {
+				r.Attributes = ""
+			}
 			page.Resources[i] = listingOf(view, r)
+			view.Spend(len(r.Attributes) / attributeBytesPerWork)
 		}
 		if more {
 			page.Next = resources[limit-1].ID
@@ -189,6 +199,9 @@ func (rd *reader) listClaims(c *call) (any, error) {
 	return &page, err
 }
 
+// workPerCondition is what it takes to test a resource, in the units of a state.Meter.
+const workPerCondition = 30
+
 func (rd *reader) listFree(c *call) (any, error) {
 	q := &c.query
 	kind, tags := q.name(kindParam), q.names(tagsParam)
@@ -199,11 +212,27 @@ func (rd *reader) listFree(c *call) (any, error) {
 	window := q.window(startParam, endParam)
 	after, limit := rankOf(q), q.limit()
 
-	site := rd.node.Site()
+	where := q.text(whereParam)
+	if where != "" && q.err == nil {
+		if fault := booking.CheckWhere(where); fault != nil {
+			q.fail(fieldProblem(fault))
+		}
+	}
+
+	site, now := rd.node.Site(), rd.now()
 	var page client.NearbyPage
 	err := rd.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Tags: tags, Near: &at, WithinM: metres, Window: window}
-		free, more := cut(view.Free(search, available(view, site, window), after, limit+1), limit)
+		open := available(view, site, window)
+		fits := func(r *state.Resource, distance state.Distance) bool {
+			if !open(r, distance) {
+				return false
+			} else if where != "" {
+				view.Spend(workPerCondition)
+			}
+			return (where == "" || booking.Admits(where, r, distance)) && booking.LimitInWay(view, r.ID, window, now) == nil
+		}
+		free, more := cut(view.Free(search, fits, after, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
 			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}

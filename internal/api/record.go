@@ -22,12 +22,12 @@ var sinceParam = param{name: "since", schema: afterCommitParam.schema,
 
 func (rd *reader) recordRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/bookings/{id}/history", rights: trust.Crew, serve: rd.getHistory,
+		method: http.MethodGet, path: "/v1/bookings/{id}/history", rights: trust.Read, serve: rd.getHistory,
 		name: "get-history", summary: "At a voter: every committed write that made, changed or tried to change a booking, in order",
 		params: []param{idParam, afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{},
 		problems: []int{http.StatusNotFound, http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/history", rights: trust.Crew, serve: rd.listHappenings,
+		method: http.MethodGet, path: "/v1/history", rights: trust.Read, serve: rd.listHappenings,
 		name: "list-happenings", summary: "What has become of bookings since some time, for a handover",
 		params: reading(sinceTimeParam, unitParam, ownerParam, mineParam, crewParam, incidentParam, afterCommitParam, limitParam), answer: client.HappeningsPage{},
 	}}

@@ -39,60 +39,60 @@ func (s *Server) routes() []route {
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
 		params: append(slices.Clip(waiting), retryParam, firstSessionParam), body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
-		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.reads.getWrite,
+		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Read, serve: s.reads.getWrite,
 		name: "get-result", summary: "A write's result now",
 		params: reading(idParam, waitParam), answer: client.Result{}, problems: unknown,
 	}, {
-		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Crew, serve: s.reads.getBooking,
+		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Read, serve: s.reads.getBooking,
 		name: "get-booking", summary: "A booking now",
 		params: reading(idParam), answer: client.Booking{}, problems: unknown,
 	}, {
-		method: http.MethodGet, path: "/v1/resources", rights: trust.Crew, serve: s.reads.listResources,
+		method: http.MethodGet, path: "/v1/resources", rights: trust.Read, serve: s.reads.listResources,
 		name: "list-resources", summary: "The fleet, by id",
-		params: reading(afterParam, limitParam), answer: client.FleetPage{},
+		params: reading(bareParam, afterParam, limitParam), answer: client.FleetPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}", rights: trust.Crew, serve: s.reads.getResource,
+		method: http.MethodGet, path: "/v1/resources/{id}", rights: trust.Read, serve: s.reads.getResource,
 		name: "get-resource", summary: "One resource",
 		params: reading(idParam), answer: client.Listing{}, problems: notFound,
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.reads.listClaims,
+		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Read, serve: s.reads.listClaims,
 		name: "list-claims", summary: "A resource's active bookings that overlap a window, by start",
 		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: unknown,
 	}, {
-		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.reads.getTimeline,
+		method: http.MethodGet, path: "/v1/timeline", rights: trust.Read, serve: s.reads.getTimeline,
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
 		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/outages", rights: trust.Crew, serve: s.reads.listOutages,
+		method: http.MethodGet, path: "/v1/outages", rights: trust.Read, serve: s.reads.listOutages,
 		name: "list-outages", summary: "The booked slots whose resource is out of service within a window, acknowledged or not",
 		params: reading(fromParam, toParam, afterParam, limitParam), answer: client.OutagesPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
+		method: http.MethodGet, path: "/v1/availability", rights: trust.Read, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
-		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterRankParam, limitParam),
+		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, whereParam, afterRankParam, limitParam),
 		answer: client.NearbyPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.reads.listLog,
+		method: http.MethodGet, path: "/v1/log", rights: trust.Read, serve: s.reads.listLog,
 		name: "list-log", summary: "Committed writes and their results, in order",
 		params: []param{afterCommitParam, limitParam, rowsParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.reads.listResults,
+		method: http.MethodGet, path: "/v1/results", rights: trust.Read, serve: s.reads.listResults,
 		name: "list-results", summary: "Committed results, in order; only an archive truncates them, and never at a voter",
 		params: []param{afterCommitParam, limitParam, rowsParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.events.getEvents,
+		method: http.MethodGet, path: "/v1/events", rights: trust.Read, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking, the counts of changes or the status",
 		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownedParam, statusParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, apartParam, aheadParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/session", rights: trust.Crew, sessionless: true, serve: s.joinSession,
+		method: http.MethodGet, path: "/v1/session", rights: trust.Read, sessionless: true, serve: s.joinSession,
 		name: "join-session", summary: "Make one session token of many",
 		params: []param{tokensParam}, answer: client.Joined{},
 	}, {
-		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.reads.resetSession,
+		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Read, serve: s.reads.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",
 		params: []param{timeoutParam}, answer: resetAnswer{},
 	}, {
-		method: http.MethodGet, path: "/v1/status", rights: trust.Crew, sessionless: true, serve: s.operator.getStatus,
+		method: http.MethodGet, path: "/v1/status", rights: trust.Read, sessionless: true, serve: s.operator.getStatus,
 		name: "get-status", summary: "The replica's account of itself", answer: client.Status{},
 	}, {
 		method: http.MethodGet, path: "/healthz", sessionless: true, serve: s.operator.getHealth,

@@ -64,27 +64,36 @@ func writeRules() map[string]map[string]rule {
 		label        = textOf("", 0, booking.LabelMax)
 		key          = textOf(keyPattern, 0, 2*len(state.KeyID{}))
 		needs        = listOf(1, booking.NeedsMax)
+		override     = textOf("", 0, booking.NoteMax)
+		hours        = rangeOf(between(huma.TypeNumber, 0, booking.LimitWindowMax/60))
 	)
 	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
+	attributes := func(s *huma.Schema) {
+		s.MaxProperties = new(booking.AttributesMax)
+		textOf(namePattern, 0, booking.AttributeValueMax)(s.AdditionalProperties.(*huma.Schema))
+	}
 	tags, shift := each(state.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
 	return map[string]map[string]rule{
 		"Batch":       {"writes": listOf(0, client.BatchMax)},
 		"Write":       {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax), "plan": listOf(1, booking.AlternativesMax)},
 		"Alternative": {"if": textOf("", 0, booking.WhereMax), "do": listOf(1, booking.PlanStepsMax)},
 		"Step":        {"id": optionalID},
-		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner},
+		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner, "override": override},
 		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime":    {"resource": name, "start": minute, "end": minute},
 		"PutHold":     {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
-		"Amend":       {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
+		"Amend":       {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "override": override},
 		"Release":     {"booking": target, "if_version": optionalID, "at": minute},
 		"Cancel":      {"booking": target, "if_version": optionalID},
 		"Archive":     {"before": minute},
 		"Seen":        {"marks": listOf(1, booking.MarksMax)},
+		"Told":        {"marks": listOf(1, booking.ToldMax)},
 		"Revoke":      {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":        {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":       {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
-		"Resource":    {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags},
+		"Resource":    {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags, "attributes": attributes},
+		"PutIncident": {"name": textOf(namePattern, 1, booking.LabelMax), "lat": rangeOf(latitude), "lon": rangeOf(longitude), "priority": rangeOf(between(huma.TypeInteger, 0, state.PriorityMax))},
+		"PutLimit":    {"id": target, "kind": optionalName, "tag": textOf(namePattern, 0, booking.TagMax), "hours": hours, "in_hours": hours},
 		"Fallback": {
 			"resource": optionalName, "kind": optionalName, "within_km": rangeOf(radius), "tags": tags,
 			"where":         textOf("", 0, booking.WhereMax),

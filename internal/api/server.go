@@ -99,7 +99,7 @@ func New(cfg Config) *Server {
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
 	return slices.Concat(s.routes(), s.reads.listRoutes(), s.reads.holdRoutes(), s.signIns.routes(), s.reads.revocationRoutes(),
-		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes(), s.reads.unfilledRoutes(), s.reads.recordRoutes())
+		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes(), s.reads.unfilledRoutes(), s.reads.recordRoutes(), s.reads.agencyRoutes())
 }
 
 func (s *Server) mount(routes []route) {
@@ -232,7 +232,7 @@ func (s *Server) admit(c *call, rt route) error {
 	token := strings.Join(c.r.Header.Values(client.SessionHeader), ",")
 	var refusal, garbled error
 	if rt.rights != anybody {
-		if refusal = s.gate.authorize(c, rt.rights); refusal == nil {
+		if refusal = s.gate.authorize(c, rt); refusal == nil {
 			admitSender(c.r)
 		}
 	}

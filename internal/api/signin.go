@@ -46,7 +46,7 @@ type signIns struct {
 
 func (si *signIns) routes() []route {
 	return []route{{
-		method: http.MethodPost, path: "/v1/sign-in-codes", rights: trust.Crew, sessionless: true, serve: si.makeCode,
+		method: http.MethodPost, path: "/v1/sign-in-codes", rights: trust.Read, sessionless: true, serve: si.makeCode,
 		name: "make-sign-in-code", summary: "A short code by which another device gets the caller's own token, once",
 		params: []param{pageParam}, answer: client.SignInCode{}, problems: []int{http.StatusTooManyRequests},
 	}, {

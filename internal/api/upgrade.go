@@ -26,10 +26,10 @@ var (
 
 func (o *operator) upgradeRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: o.listReplicas,
+		method: http.MethodGet, path: "/v1/replicas", rights: trust.Read, sessionless: true, serve: o.listReplicas,
 		name: "list-replicas", summary: "At a voter: every replica, as last heard of", params: []param{findParam, loneLimitParam}, answer: client.Replicas{},
 	}, {
-		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Crew, sessionless: true,
+		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Read, sessionless: true,
 		serve: func(c *call) (any, error) { return o.planUpgrade(c) },
 		name:  "plan-upgrade", summary: "What raising the rules level would do",
 		params: []param{levelParam}, answer: client.UpgradePlan{},

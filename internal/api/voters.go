@@ -28,7 +28,7 @@ var (
 func (o *operator) voterRoutes() []route {
 	refusals := []int{http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusServiceUnavailable}
 	return []route{{
-		method: http.MethodGet, path: "/v1/voters", rights: trust.Crew, sessionless: true, serve: o.listVoters,
+		method: http.MethodGet, path: "/v1/voters", rights: trust.Read, sessionless: true, serve: o.listVoters,
 		name: "list-voters", summary: "The commit group, as this replica knows it", answer: client.Voters{},
 	}, {
 		method: http.MethodPut, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: o.addVoter,

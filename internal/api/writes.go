@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ type writer struct {
 	node     *node.Node
 	identity *trust.Identity
 	tokens   session.Codec
+	warner   warner
 }
 
 func (wr *writer) postWrite(c *call) (any, error) {
@@ -39,6 +41,7 @@ func (wr *writer) postWrite(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	wr.warner.add(wr.node, &results[0])
 	return &results[0], nil
 }
 
@@ -124,8 +127,14 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
+	registers := slices.ContainsFunc(call.Writes, func(w replica.Write) bool {
+		return w.Request.Op == booking.PutIncident || w.Request.Op == booking.PutLimit
+	})
 	answers, err := wr.node.Submit(c.r.Context(), call)
 	c.stale = call.Stale()
+	if registers {
+		wr.warner.wake()
+	}
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
 		return nil, blame(conflict.Index, problem(http.StatusConflict, conflict.Step+"id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
 			"give each name a CLIENT of its own; for the command line, run reset-session"))

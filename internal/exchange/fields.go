@@ -62,6 +62,7 @@ func keyOf(text string) string {
 type layout struct {
 	headings, keys []string
 	at             map[field]int
+	unread         int // so many of the last are no attributes either
 }
 
 // layoutOf finds some fields among headings. If it can't tell which of two is meant, it takes the first and gives an error too.
@@ -136,7 +137,7 @@ var yearAndName = regexp.MustCompile(`^['’‘]\d+ +\pL`)
 
 // unitID takes the guard off a resource's id, unless the fleet has one that is written just so.
 func (f *findings) unitID(cell string) string {
-	if bare := unguarded(cell); bare != cell && !yearAndName.MatchString(cell) && !f.isUnit(cell) {
+	if bare := unguarded(typed(cell)); bare != cell && !yearAndName.MatchString(cell) && !f.isUnit(cell) {
 		return bare
 	}
 	return cell
@@ -204,12 +205,12 @@ var countedList = regexp.MustCompile(`^\(\d+:(.*)\)$`)
 
 // tags reads a list as it is typed into one cell, or as JSON.
 func (l layout) tags(cells []string) (tags []string, err error) {
-	cell := countedList.ReplaceAllString(l.cell(cells, fieldTags), "$1")
-	typed := strings.FieldsFunc(cell, func(c rune) bool { return c == ';' || c == ',' || c == '\n' })
-	if strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &typed) != nil {
+	cell := countedList.ReplaceAllString(typed(l.cell(cells, fieldTags)), "$1")
+	listed := strings.FieldsFunc(cell, func(c rune) bool { return c == ';' || c == ',' || c == '\n' })
+	if strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &listed) != nil {
 		return nil, fmt.Errorf("tags: %s is not a list of texts; write them as in type1;4x4", cell)
 	}
-	for _, tag := range typed {
+	for _, tag := range listed {
 		if tag = strings.TrimSpace(tag); tag != "" {
 			tags = append(tags, tag)
 		}
@@ -240,7 +241,7 @@ func (l layout) row(cells []string, unitID func(string) string) (r Row, err erro
 			return r, err
 		}
 	}
-	r.ID, r.Kind = unitID(l.cell(cells, fieldID)), l.cell(cells, fieldKind)
+	r.ID, r.Kind = unitID(l.cell(cells, fieldID)), typed(l.cell(cells, fieldKind))
 	for i, cell := range cells[:min(len(cells), len(l.keys))] {
 		if slices.Contains(synonyms[fieldID], l.keys[i]) && rowNumber.MatchString(r.ID) && cell != "" && !rowNumber.MatchString(unguarded(strings.TrimSpace(cell))) {
 			return r, fmt.Errorf("id: %s seems to be a row number, beside %q under %q; rename or remove one of the two", r.ID, cell, l.headings[i])

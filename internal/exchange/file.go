@@ -25,24 +25,26 @@ const (
 
 // A File is what a file says. It holds either resources or shifts.
 type File struct {
-	Rows    []Row
-	Shifts  []Shift
-	Ignored []string // the columns, properties and titles that were passed over, in words
+	Rows       []Row
+	Shifts     []Shift
+	Ignored    []string // the columns, properties and titles that were passed over, in words
+	Attributes []string // the names of those that a fleet's other columns have become
+	Doubts     []string // about those, in words
 }
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // Read reads a whole fleet, or a table of bookings whose local times are in a zone. With a nil zone it refuses those.
-// If any row is bad it returns no rows, and an error with a line for each such row. The user has said that the harmless columns call no row off.
+// If any row is bad it returns no rows, and an error with a line for each such row. The user has said that the harmless columns call no row off, and are no attributes.
 // isUnit says whether the fleet has an id. It is asked only about one that a spreadsheet may have marked.
 func Read(r io.Reader, zone *time.Location, isUnit func(id string) bool, harmless ...string) (File, error) {
 	data, err := readText(r)
 	if err != nil {
 		return File{}, err
 	}
-	f := &findings{isUnit: isUnit, ignored: map[string]bool{}, settled: map[string]bool{}}
+	f := &findings{isUnit: isUnit, ignored: map[string]bool{}, harmless: map[string]bool{}, settled: map[string]bool{}}
 	for _, heading := range harmless {
-		f.settled[fold.Key(heading)] = true
+		f.harmless[fold.Key(heading)] = true
 	}
 	fleet, things := &reading{findings: f, lines: map[string]int{}, kinds: map[string]string{}}, "resources"
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
@@ -53,6 +55,7 @@ func Read(r io.Reader, zone *time.Location, isUnit func(id string) bool, harmles
 	} else if ofShifts.line != 0 && ofShifts.err == nil {
 		f.refuse(ofShifts.line, errors.New("these columns fit both a fleet and bookings; remove kind to book the rows, or the times to import a fleet"))
 	} else {
+		f.keeps = true
 		f.readTable(data, ofFleet, fleet)
 	}
 	if err = f.err(); err == nil && len(f.Rows)+len(f.Shifts) == 0 {
@@ -78,7 +81,9 @@ type findings struct {
 	File
 	isUnit     func(id string) bool
 	ignored    map[string]bool
-	settled    map[string]bool // the unread columns that are harmless or have been refused, by fold.Key
+	harmless   map[string]bool // the columns that the user wants ignored, by fold.Key
+	settled    map[string]bool // likewise, those that have been refused
+	keeps      bool            // the other columns of the table are attributes
 	faults     []error
 	faultCount int
 }
@@ -111,7 +116,7 @@ func (f *findings) refuseUnread(line int, l layout, cells []string, decisive fie
 	}
 	for i, cell := range cells[:min(len(cells), len(l.headings))] {
 		name := cmp.Or(strings.TrimSpace(l.headings[i]), fmt.Sprint("column ", i+1))
-		if l.ignores(i) && strings.TrimSpace(cell) != "" && !f.settled[fold.Key(name)] {
+		if l.ignores(i) && strings.TrimSpace(cell) != "" && !f.harmless[fold.Key(name)] && !f.settled[fold.Key(name)] {
 			f.settled[fold.Key(name)] = true
 			f.refuse(line, fmt.Errorf("%q is not read, but has %.40q; if it can call a row off, say that under %s, and otherwise give --ignore %[1]q", name, cell, decisive))
 		}

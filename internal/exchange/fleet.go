@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -21,7 +22,7 @@ type Row struct {
 	Line                int
 }
 
-// Over returns the resource that the row makes of a known one.
+// Over returns the resource that the row makes of a known one. That keeps the attributes for which the file has no column.
 func (r Row) Over(known client.Resource) client.Resource {
 	if r.ID = known.ID; !r.HasTags {
 		r.Tags = known.Tags
@@ -29,13 +30,21 @@ func (r Row) Over(known client.Resource) client.Resource {
 	if !r.HasService {
 		r.InService = known.InService
 	}
+	if r.Attributes == nil {
+		r.Attributes = known.Attributes
+		return r.Resource
+	}
+	attributes := map[string]string{}
+	maps.Copy(attributes, known.Attributes)
+	maps.Copy(attributes, r.Attributes)
+	r.Attributes = state.AttributesOf(attributes).Map()
 	return r.Resource
 }
 
 // Same reports whether a replica would store two resources alike.
 func Same(a, b client.Resource) bool {
 	return a.ID == b.ID && a.Kind == b.Kind && a.InService == b.InService && slices.Equal(a.Tags, b.Tags) &&
-		state.PointAt(a.Lat, a.Lon) == state.PointAt(b.Lat, b.Lon)
+		state.PointAt(a.Lat, a.Lon) == state.PointAt(b.Lat, b.Lon) && state.AttributesOf(a.Attributes) == state.AttributesOf(b.Attributes)
 }
 
 // A reading gathers the resources of a file.
@@ -51,8 +60,8 @@ func (f *reading) add(line int, r Row) {
 		f.refuse(line, err)
 		return
 	}
-	request := booking.Request{Op: booking.Put, Resource: state.Resource{
-		ID: r.ID, Kind: r.Kind, At: state.PointAt(r.Lat, r.Lon), Tags: r.Tags,
+	request := booking.Request{Op: booking.Put, Describes: true, Resource: state.Resource{
+		ID: r.ID, Kind: r.Kind, At: state.PointAt(r.Lat, r.Lon), Tags: r.Tags, Attributes: state.AttributesOf(r.Attributes),
 	}}
 	if fault, ok := errors.AsType[*booking.FieldError](request.Validate()); ok {
 		fault.Field = strings.TrimPrefix(fault.Field, booking.Put.String()+".")

@@ -43,7 +43,9 @@ func (f *reading) readRow(h header, r record) error {
 		row.Lat, row.Lon, err = h.position(r.cells)
 	}
 	if err == nil {
-		f.refuseUnread(r.line, h.layout, r.cells, fieldService)
+		err = f.readAttributes(r.line, h.layout, r.cells, &row)
+	}
+	if err == nil {
 		f.add(r.line, row)
 	}
 	return err

@@ -83,13 +83,13 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 		return Row{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
 	}
 	names := slices.Sorted(maps.Keys(given.Properties))
-	l, err := layoutOf(names, fieldID, fieldKind, fieldTags, fieldService)
+	l, err := layoutOf(slices.Clone(names), fieldID, fieldKind, fieldTags, fieldService)
 	if err != nil {
 		return Row{}, err
 	}
 	cells := make([]string, len(names))
 	for i, name := range names {
-		if cells[i] = textOf(given.Properties[name]); l.ignores(i) {
+		if cells[i] = textOf(given.Properties[name]); l.ignores(i) && f.attributeOf(l, i) == "" {
 			f.ignore(fmt.Sprintf("the property %q", name))
 		}
 	}
@@ -101,6 +101,7 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 		switch kind := given.Properties[names[i]].Kind(); {
 		case kind == 'n' && field == fieldTags:
 			delete(l.at, field)
+			l.headings[i] = "" // or it would be an attribute
 		case kind != 'n' && kind != '"' && kind != '0' && (kind != '[' || field != fieldTags):
 			return Row{}, fmt.Errorf("%s has the wrong type", names[i])
 		}
@@ -111,6 +112,7 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 		if !slices.Contains([]string{"type", "id", "bbox", "geometry", "properties"}, name) { // no field is read from these, but one may call the resource broken
 			f.ignore(fmt.Sprintf("%q, which is outside the properties", name))
 			l.headings, l.keys, cells = append(l.headings, name), append(l.keys, keyOf(name)), append(cells, textOf(members[name]))
+			l.unread++
 		}
 	}
 	r, err := l.row(cells, f.unitID)
@@ -121,7 +123,7 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 		r.Lat, r.Lon, err = given.position()
 	}
 	if err == nil {
-		f.refuseUnread(line, l, cells, fieldService)
+		err = f.readAttributes(line, l, cells, &r)
 	}
 	return r, err
 }

@@ -109,7 +109,7 @@ func (f *findings) readTable(data []byte, h header, rows rowReader) {
 		return
 	}
 	for i, heading := range h.headings {
-		if heading = strings.TrimSpace(heading); heading != "" && h.ignores(i) {
+		if heading = strings.TrimSpace(heading); heading != "" && h.ignores(i) && (!f.keeps || f.attributeOf(h.layout, i) == "") {
 			f.ignore(fmt.Sprintf("the column %q", heading))
 		}
 	}

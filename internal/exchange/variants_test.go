@@ -33,7 +33,7 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(with(",", "\t", "\n", "\r\n"))
 	for name, c := range map[string]struct {
 		file    string
-		ignored []string
+		ignored []string // and then the attributes
 	}{
 		"semicolons and decimal commas": {file: with(",", ";", ".", ",", "type1;4x4", `"type1;4x4"`)},
 		"tabs":                          {file: with(",", "\t")},
@@ -49,7 +49,7 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 		"tags as GDAL lists them":       {file: with("type1;4x4", `"(2:type1,4x4)"`)},
 		"ones with decimals":            {file: with("yes", "1.0", "no", "0.0")},
 		"ticks":                         {file: with("yes", "✔\ufe0f", "no", "✗")},
-		"rows without their empty ends": {with("in_service", "in_service,Plate"), []string{`the column "Plate"`}},
+		"rows without their empty ends": {with("in_service", "in_service,Plate"), []string{"plate"}},
 		"coordinates in quotes": {file: strings.Replace(features(`"id": "T-14", "kind": "tender", "tags": "type1;4x4", "in_service": 1.0`,
 			`"id": "Camión 2", "kind": "tender", "tags": "", "in_service": 0.0`), "[-121.25, 44.5]", `["-121.25", "44.5"]`, 1)},
 		"a status":              {file: with("in_service", "Status", "yes", "Available", "no", "Out of service")},
@@ -57,16 +57,16 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 		"a title":               {"sep=,\nFleet, 5\" hoses\n\n" + cleanCSV, []string{"line 1, above the header", "line 2, above the header"}},
 		"more columns": {
 			with("in_service", "in_service,Status,", "yes", "yes,assigned,", "no", "no,,x"),
-			[]string{`the column "Status"`, "column 8, which has no heading"},
+			[]string{"column 8, which has no heading", "status"},
 		},
 		"a GIS's features": {
 			features(`"OBJECTID": 1, "ID": "T-14", "Kind": "tender", "Tags": "type1, 4x4", "IN_SERVICE": 1`,
 				`"OBJECTID": 2, "ID": "Camión 2", "Kind": " tender ", "Tags": [], "In_Service": "No"`),
-			[]string{`the property "OBJECTID"`},
+			[]string{"objectid"},
 		},
 	} {
 		got, err := readAlone(strings.NewReader(c.file), nil)
-		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line")); err != nil || diff != "" || !slices.Equal(got.Ignored, c.ignored) {
+		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line", "Attributes")); err != nil || diff != "" || !slices.Equal(append(got.Ignored, got.Attributes...), c.ignored) {
 			t.Errorf("%s: %v, and %q is ignored\n%s", name, err, got.Ignored, diff)
 		}
 	}
@@ -76,8 +76,8 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 	named := `"id": "T-14", "kind": "tender"`
 	for file, cause := range map[string]string{
 		with("in_service", "Status", "no", "Assigned"):       `line 3: Status: "Assigned" does not say`,
-		with("in_service", "in_sevrice"):                     `line 2: "in_sevrice" is not read, but has "yes"`,
-		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 2: "Remark" is not read`,
+		with("in_service", "in_sevrice"):                     `line 2: "in_sevrice" has "yes", which may`,
+		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 3: "Remark" has "OUT OF SERVICE", which may`,
 		with("tags", "IN_SERVICE"):                           `line 1: both "IN_SERVICE" and "in_service"`,
 		with("ó", "\xf3"):                                    "line 3: \"Cami\\xf3n 2\" is in another encoding",
 		with("type1;4x4", "type1,4x4"):                       "line 2: wrong number of cells: 7",
@@ -88,8 +88,8 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 		"ID,Unit ID,kind,lat,lon\n1,T-14,tender,44,-121":     `line 2: id: 1 seems to be a row number, beside "T-14"`,
 		features(`"UNIT_NO": "T-14", "kind": "t"`):           "seems to be a row number",
 		strings.Replace(features(`"name": "T-14", "kind": "t"`), "1", `"a3f9c2d1e8b74c6f9a0b1c2d3e4f5a6b"`, 1): "seems to be a row number",
-		strings.Replace(features(named), `"id": 1`, `"in_service": false`, 1):                                  `"in_service" is not read`,
-		features(named + `, "more": {"in_service": false}`):                                                    `"more" is not read`,
+		strings.Replace(features(named), `"id": 1`, `"in_service": false`, 1):                                  `or give --ignore "in_service"`,
+		features(named + `, "more": {"in_service": false}`):                                                    `or give --ignore "more"`,
 		with("2,tender", "2,tender."):                                                                          `line 3: kind: "tender." and an earlier`,
 		with("-120", "120 W"):                                                                                  `line 3: lon: "120 W" is not a number`,
 		with("lat,", "y,"):                                                                                     `line 1: no column is named lat among ["id" "kind" "y"`,
@@ -99,7 +99,7 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 		"// fleet\n" + features(named):                                                                         "line 1: malformed JSON",
 		features(`"OBJECTID": 1, "Name": "T-14", "kind": "t"`):                                                 "seems to be a row number",
 		features(named, `"id": null, "kind": "tender"`):                                                        "line 2: /features/1: id: the feature's own, 2,",
-		features(named + `, "Serviceable": false`):                                                             `"Serviceable" is not read`,
+		features(named + `, "Serviceable": false`):                                                             `or give --ignore "Serviceable"`,
 		`{"crs": {"properties": {"name": "EPSG:3857"}},` + features(named)[1:]:                                 "crs: the coordinates are in EPSG:3857",
 	} {
 		if got, err := readAlone(strings.NewReader(file), nil); got.Rows != nil || err == nil || !strings.Contains(err.Error(), cause) {

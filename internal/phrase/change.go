@@ -29,6 +29,9 @@ func Change(c client.Change, zone *time.Location) string {
 	if c.Incident != "" {
 		line += "; its incident is " + c.Incident
 	}
+	if c.ToldBy != "" {
+		line += "; " + c.ToldBy + " has passed this on"
+	}
 	return Plain(line)
 }
 
@@ -76,6 +79,7 @@ func Kind(c client.Change) string {
 var causes = map[client.Cause]string{
 	"held":            "taken",
 	"on_hold":         "on hold for another site",
+	client.OverLimit:  "it would have passed a duty limit",
 	"better_choice":   "a better choice came free",
 	"undone":          "what you acknowledged was tentative",
 	"was_pending":     "its first result",

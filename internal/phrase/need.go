@@ -83,7 +83,7 @@ func parseShift(text string, f *client.Fallback) error {
 var unitless = regexp.MustCompile(`^[a-z_-]+:[\d.]+$`)
 
 // Needs makes a need of each wanted resource or search, all with the same window and
-// fallbacks. Searches measure from near, or if that is nil from the wanted resource.
+// fallbacks. Searches measure from near, or if that is nil from the booking's incident, if that is registered, or else the wanted resource.
 func Needs(wanted, fallbacks []string, w Window, near *client.Point) ([]client.Need, error) {
 	var needs []client.Need
 	for _, text := range wanted {
@@ -91,8 +91,6 @@ func Needs(wanted, fallbacks []string, w Window, near *client.Point) ([]client.N
 		choices := slices.Concat([]string{text}, fallbacks)
 		if first, err := ParseFallback(text); err != nil || first.Kind == "" {
 			need.Resource, choices = text, fallbacks
-		} else if near == nil {
-			return nil, fmt.Errorf("%s needs a place to measure from; add --near LAT,LON or --near RESOURCE", text)
 		}
 		for _, choice := range choices {
 			f, err := ParseFallback(choice)

@@ -3,6 +3,7 @@ package phrase
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -68,6 +69,18 @@ func slots(all []client.Slot, zone *time.Location) string {
 		words = append(words, s.Resource+" "+Window{s.Start, s.End}.In(zone))
 	}
 	return strings.Join(words, ", ")
+}
+
+var utcTime = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ`)
+
+// Warning words one with its times in a zone.
+func Warning(w client.Warning, zone *time.Location) string {
+	return Plain(utcTime.ReplaceAllStringFunc(w.Text, func(text string) string {
+		if t, err := time.Parse(time.RFC3339, text); err == nil {
+			return t.In(zone).Format("Mon 2006-01-02 15:04 MST")
+		}
+		return text
+	}))
 }
 
 // Revoke words what a revocation shuts out.

@@ -3,7 +3,7 @@
 import os
 
 from emberline import Client
-from emberline.models import Write
+from emberline.models import Need, Write
 
 client = Client(os.environ["EMBERLINE_URLS"].split(","), os.environ["EMBERLINE_TOKEN"])
 start, end = "2028-01-01T06:00:00Z", "2028-01-01T18:00:00Z"
@@ -49,3 +49,24 @@ for _ in range(2):
     print(*(result.get("cause") or result["slots"][0]["resource"] for result in client.fill(offers, wait="committed", timeout=60)))
 print(*(change["kind"] for change in client.changes(owner="e41", start="2099-01-01T00:00:00Z")))
 print(*(happening["what"] for happening in client.history_since("2020-01-01T00:00:00Z", resource="t-2", owner="e41", limit=1)))
+
+untold = list(client.changes(owner="e41", untold=True))
+client.mark_told(untold)
+print(str(len(untold) > 0).lower(), len(client.count_changes(owner="e41", untold=True)["counts"]))
+register: list[Write] = [
+    {"put_incident": {"name": "Cedar", "lat": 44, "lon": -121, "priority": 1}},
+    {"put_limit": {"id": "flight-day", "kind": "helicopter", "hours": 8, "in_hours": 24}},
+    {"put_resource": {"id": "H-1", "kind": "helicopter", "lat": 44, "lon": -121, "attributes": {"litres": "1200"}}},
+]
+client.submit_batch(register)
+for fire in client.incidents():
+    print(fire["name"], fire.get("priority"))
+for limit in client.limits():
+    print(limit["id"], limit["hours"])
+for free in client.available("helicopter", lat=44, lon=-121, within_km=1, where="attrs.litres > 1000", start="2099-02-01T06:00:00Z", end="2099-02-01T09:00:00Z"):
+    print(free["id"], (free.get("attributes") or {})["litres"])
+flight: Need = {"resource": "H-1", "start": "2099-02-01T06:00:00Z", "end": "2099-02-01T18:00:00Z"}
+too_long = client.submit({"book": {"incident": "Ceder", "needs": [flight]}})
+overridden = client.submit({"book": {"incident": "Ceder", "needs": [flight], "override": "lives at risk"}})
+print(too_long.get("cause"), overridden.get("warnings", [])[0].get("nearest", [])[0])
+print(client.warnings()["warnings"][0].get("excess_hours"))

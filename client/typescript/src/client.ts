@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Double, Entry, Happening, Hold, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Double, Entry, Happening, Hold, Incident, Limit, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Warnings, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -13,6 +13,7 @@ type Listed<Q, Name extends keyof Q> = Omit<Q, Name> & { [N in Name]?: string | 
 
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
+const TOLD_MARKS_MAX = 32;
 /** Keeps a batch of them within the 1 MiB that proxies commonly allow. */
 const SEEN_BATCH_MAX = 100;
 /** The same for the books of offers. */
@@ -103,18 +104,27 @@ export class Client {
   }
 
   /** Says that the owner has seen these changes. It works without a link, like any write. */
-  async acknowledge(changes: Change[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<void> {
-    const writes: { seen: { marks: string[] } }[] = [];
+  acknowledge(changes: Change[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<void> {
+    return this.#mark(changes, Infinity, (marks) => ({ seen: { marks } }), options);
+  }
+
+  /** Records that a dispatcher has told the owners of these changes, as by radio. It works without a link too. */
+  markTold(changes: Change[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<void> {
+    return this.#mark(changes, TOLD_MARKS_MAX, (marks) => ({ told: { marks } }), options);
+  }
+
+  async #mark(changes: Change[], most: number, writeOf: (marks: string[]) => Write, options: Query<"/v1/writes/batch", "post">): Promise<void> {
+    const lists: string[][] = [];
     let room = 0;
-    for (const { mark } of changes) {
-      if ((room -= mark.length) < 0) {
-        writes.push({ seen: { marks: [] } });
+    for (const mark of changes.flatMap((change) => change.mark.split("."))) { // release 0.3.1 takes those of a refilled change only one by one
+      if ((room -= mark.length) < 0 || lists.at(-1)!.length === most) {
+        lists.push([]);
         room = SEEN_BYTES_MAX - mark.length;
       }
-      writes.at(-1)!.seen.marks.push(...mark.split(".")); // release 0.3.1 takes those of a refilled change only one by one
+      lists.at(-1)!.push(mark);
     }
-    while (writes.length > 0) {
-      for (const { outcome, reason } of await this.submitBatch(writes.splice(0, SEEN_BATCH_MAX), options)) {
+    while (lists.length > 0) {
+      for (const { outcome, reason } of await this.submitBatch(lists.splice(0, SEEN_BATCH_MAX).map(writeOf), options)) {
         if (outcome === "rejected" || outcome === "conflict") {
           throw Object.assign(new Failure(), { message: `the acknowledgement was rejected: ${reason ?? outcome}` });
         }
@@ -156,7 +166,7 @@ export class Client {
     return this.#pages("/v1/changes", "changes", filter);
   }
 
-  /** Yields the requests that still need a unit: the urgent ones first, and then the soonest. */
+  /** Yields the requests that still need a unit: the urgent ones first, then by priority, and then the soonest. */
   unfilled(filter: Query<"/v1/unfilled"> = {}): AsyncGenerator<Unfilled, void> {
     return this.#pages("/v1/unfilled", "requests", filter);
   }
@@ -209,6 +219,21 @@ export class Client {
   /** Yields the holds, which set resources aside for sites, by id. */
   holds(options: Query<"/v1/holds"> = {}): AsyncGenerator<Hold, void> {
     return this.#pages("/v1/holds", "holds", options);
+  }
+
+  /** Yields the registered incidents, by priority and then by name. */
+  incidents(options: Query<"/v1/incidents"> = {}): AsyncGenerator<Incident, void> {
+    return this.#pages("/v1/incidents", "incidents", options);
+  }
+
+  /** Yields the duty limits, by id. */
+  limits(options: Query<"/v1/limits"> = {}): AsyncGenerator<Limit, void> {
+    return this.#pages("/v1/limits", "limits", options);
+  }
+
+  /** Returns the soonest warnings of units that are booked beyond a duty limit, or for slots that are too far apart. */
+  warnings(filter: Query<"/v1/warnings"> = {}): Promise<Warnings> {
+    return this.#transport.call(request("/v1/warnings", filter));
   }
 
   /** Yields the times for which a resource is out of service, by start. */

@@ -47,3 +47,20 @@ console.log(kinds.join(" "));
 const whats = [];
 for await (const { what } of client.historySince("2020-01-01T00:00:00Z", { resource: "t-2", owner: "e41", limit: 1 })) whats.push(what);
 console.log(whats.join(" "));
+
+const untold = [];
+for await (const change of client.changes({ owner: "e41", untold: true })) untold.push(change);
+await client.markTold(untold);
+console.log(untold.length > 0, Object.keys((await client.countChanges({ owner: "e41", untold: true })).counts).length);
+await client.submitBatch([
+  { put_incident: { name: "Cedar", lat: 44, lon: -121, priority: 1 } },
+  { put_limit: { id: "flight-day", kind: "helicopter", hours: 8, in_hours: 24 } },
+  { put_resource: { id: "H-1", kind: "helicopter", lat: 44, lon: -121, attributes: { litres: "1200" } } },
+]);
+for await (const { name, priority } of client.incidents()) console.log(name, priority);
+for await (const { id, hours } of client.limits()) console.log(id, hours);
+const flight = { start: "2099-02-01T06:00:00Z", end: "2099-02-01T09:00:00Z" };
+for await (const { id, attributes } of client.available({ kind: "helicopter", lat: 44, lon: -121, within_km: 1, where: "attrs.litres > 1000", ...flight })) console.log(id, attributes!.litres);
+const long = { incident: "Ceder", needs: [{ resource: "H-1", ...flight, end: "2099-02-01T18:00:00Z" }] };
+console.log((await client.submit({ book: long })).cause, (await client.submit({ book: { ...long, override: "lives at risk" } })).warnings![0]!.nearest![0]);
+console.log((await client.warnings()).warnings[0]!.excess_hours);

@@ -23,8 +23,10 @@ func (u user) save(name, content string) {
 func TestImportReadsASpreadsheetAndNamesWhatItIgnores(t *testing.T) {
 	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
 	u.save("fleet.csv", "Unit ID;Kind;Lat;Lon;Owner;Status\r\nD-1;dozer;44,5;-121;county;Out of service\r\n;;;;;\r\n")
-	u.expect("import fleet.csv --wait", 0, `ignored in .*fleet.csv: the column "Owner"\n`)
-	u.expect("show D-1", 0, `44.5000,-121.0000 +OUT`)
+	u.expect("import fleet.csv --wait --ignore owner", 0, `ignored in .*fleet.csv: the column "Owner"\n`)
+	u.expect("show D-1", 0, `TAGS\n.*44.5000,-121.0000 +OUT`)
+	u.expect("import fleet.csv --wait", 0, `kept as attributes.*: owner\.\n`)
+	u.expect("show D-1", 0, `44.5000,-121.0000 +OUT.*owner=county`)
 	u.save("fleet.csv", "id,kind,lat,lon,Status\nD-2,dozer,44,-121,ready\nD-3,dozer,44,-121,in the shop\n")
 	u.expect("import fleet.csv", 2, `line 3: Status: "in the shop"`)
 	u.expect("show D-2", 5)

@@ -6,12 +6,14 @@ import { fleet, matching, offset, placeNamed } from './fleet.js';
 import { editHold, standingOf } from './holds.js';
 import { hasPart, meet } from './names.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
-import { settings } from './user.js';
-import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, isOver, nextShift, overlap, span, toInput } from './words.js';
+import { settings, user } from './user.js';
+import { readWarnings, warningList } from './warnings.js';
+import { HOUR_MS, atHour, clock, count, crewOf, day, daysLater, distance, dotted, isOver, nextShift, overlap, span, toInput } from './words.js';
 
 const ROWS = 25;
 const TICKS_IN_A_DAY = 8;
 const DAWN_HOUR = 6;
+const WARNINGS_MS = 20_000;
 const TYPING_MS = 200;
 const REMEMBERED = ['incident', 'crew', 'kind', 'place', 'km', 'days'];
 const DAY_KEY = `${settings.prefix}day`;
@@ -37,6 +39,17 @@ async function chosen(window) {
   return { units: units.filter((unit) => booked.has(unit.id)), labels };
 }
 
+let warned = {};
+
+// The warnings take a look at every unit, so they are read less often than the rows.
+function warnOf(window) {
+  if (!user.dispatches || (JSON.stringify(window) === JSON.stringify(warned.window) && performance.now() < warned.until)) return;
+  warned = { window, until: performance.now() + WARNINGS_MS };
+  refreshWarnings();
+}
+
+addEventListener('wrote', () => { warned.until = 0; });
+
 async function load() {
   if (!fields.day.value) throw new Error('Choose a day.');
   if (!fleet.size) throw new Error('This page has no list of units yet.');
@@ -44,6 +57,7 @@ async function load() {
   const from = new Date(`${fields.day.value}T00:00`);
   const to = new Date(atHour(from, 24 * days));
   const window = { from: from.toISOString(), to: to.toISOString(), view: fields.view.value };
+  warnOf(window);
   const { units, labels } = await chosen(window);
   if (first >= units.length) first = 0;
   const some = units.slice(first, first + ROWS);
@@ -122,6 +136,14 @@ function draw(answer) {
   $('#later').disabled = answer.first + ROWS >= total;
   $('#hold-shown').onclick = () => editHold({ resources: rows.map((row) => row.resource.id) });
 }
+
+// A failure here must not cost the board. The views Limits and Incidents say why they have none.
+const refreshWarnings = latest(() => readWarnings(warned.window), (found) => {
+  const total = found.warnings.length + (found.more ?? 0);
+  $('#board-warnings').hidden = !total;
+  say($('#board-warnings summary'), `${count(total, 'warning')} of duty limits or travel, in the whole fleet`);
+  fill($('#board-warnings div'), JSON.stringify(found), warningList(false, found));
+}, () => { $('#board-warnings').hidden = true; });
 
 export const refreshBoard = latest(load, draw, (error) => {
   $('#paging').hidden = true;

@@ -1,5 +1,5 @@
-// The fleet, kept in the page for names, kinds and places. Calendars never are.
-import { getAll } from './api.js';
+// The fleet and the registered incidents, kept in the page for names, kinds and places. Calendars and attributes never are.
+import { get, getAll } from './api.js';
 import { $, fill, h } from './dom.js';
 import { cache } from './user.js';
 import { fold } from './words.js';
@@ -18,10 +18,21 @@ function take(resources) {
   dispatchEvent(new Event('fleet'));
 }
 
+export let incidents = cache.get('incidents', []);
+
+export const incidentNamed = (text) => incidents.find(({ name }) => fold(name) === fold(text));
+
+export async function loadIncidents() {
+  ({ incidents } = await get('/v1/incidents'));
+  cache.set('incidents', incidents);
+  dispatchEvent(new Event('incidents'));
+  return incidents;
+}
+
 export const recallFleet = () => take(cache.get('fleet', []));
 
 export async function loadFleet() {
-  const resources = await getAll('/v1/resources', 'resources');
+  const [resources] = await Promise.all([getAll('/v1/resources', 'resources', { bare: true }), loadIncidents()]);
   const { compare } = new Intl.Collator([], { numeric: true }); // T-9 before T-10
   take(resources.sort((a, b) => compare(a.id, b.id)));
   cache.set('fleet', resources);
@@ -89,8 +100,8 @@ export function unitNamed(text) {
 
 export function placeNamed(text) {
   const degrees = text.match(/^\s*(-?\d+\.?\d*)[\s,]+(-?\d+\.?\d*)\s*$/);
-  const place = degrees ? { lat: Number(degrees[1]), lon: Number(degrees[2]) } : lookUp(text);
-  if (!place) throw new Error('Give the place as a unit’s name, or as latitude and longitude: 44.06, -121.31');
+  const place = degrees ? { lat: Number(degrees[1]), lon: Number(degrees[2]) } : lookUp(text) ?? incidentNamed(text);
+  if (!place) throw new Error('Give the place as the name of a unit or a registered incident, or as latitude and longitude: 44.06, -121.31');
   return { lat: place.lat, lon: place.lon };
 }
 

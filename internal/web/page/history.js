@@ -36,6 +36,7 @@ function partLines({ write, result, shown }, id, lost, losers) {
   const gain = write?.book?.divert?.includes(id) ? `This booking lost ${lost || 'no time'} to ${write.book.crew || write.book.for || 'another booking'}, which got ${got}.` : `It got ${got}.`;
   return [
     h('p', {}, asked(write)),
+    (write?.book ?? write?.amend)?.override && h('p', { class: 'problem' }, `It overrides the duty limits: “${(write?.book ?? write?.amend)?.override}”`),
     h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? gain : 'It went through.'),
     result.id === id && losers && h('p', {}, `It was taken from ${losers}.`),
     result.outcome === 'booked' && result.cause && h('p', {}, `That was not its first choice. ${why({ reason: result.reason ?? result.cause })}`),

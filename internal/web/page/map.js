@@ -3,9 +3,9 @@ import { freeUnits, knownTags } from './capable.js';
 import { $, button, fill, h, latest, svg } from './dom.js';
 import { matching, namesIn, offset, placeNamed } from './fleet.js';
 import { book } from './form.js';
-import { settings } from './user.js';
+import { settings, user } from './user.js';
 import { isUntouched, readWindow, setWindow } from './window.js';
-import { distance, nextShift } from './words.js';
+import { attributeWords, distance, dotted, nextShift } from './words.js';
 
 const DOTS_MAX = 200;
 const LISTED_MAX = 15;
@@ -23,7 +23,7 @@ async function load() {
   settings.set('place', fields.place.value);
   const window = readWindow(fields);
   const km = Number(fields.km.value);
-  const search = { kind: fields.kind.value, ...centre, within_km: km, ...window, view: fields.view.value };
+  const search = { kind: fields.kind.value, ...centre, within_km: km, ...window, where: fields.where.value.trim(), view: fields.view.value };
   const free = await freeUnits(search, namesIn(fields.tags.value, knownTags()), DOTS_MAX + 1);
   return { centre, km, window, free: free.slice(0, DOTS_MAX), more: free.length > DOTS_MAX };
 }
@@ -69,8 +69,8 @@ function draw(answer) {
   const { free, more, window } = answer;
   const version = JSON.stringify(answer);
   const line = (unit) => h('tr', {},
-    h('th', { scope: 'row' }, unit.id), h('td', {}, distance(unit.distance_km)), h('td', {}, (unit.tags ?? []).join(', ')),
-    h('td', {}, button('Book', () => book([{ resource: unit.id, ...window }]), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
+    h('th', { scope: 'row' }, unit.id), h('td', {}, distance(unit.distance_km)), h('td', {}, (unit.tags ?? []).join(', '), unit.attributes && h('div', { class: 'quiet' }, dotted(...attributeWords(unit.attributes)))),
+    h('td', {}, user.books && button('Book', () => book([{ resource: unit.id, ...window }]), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
   fill($('#chart'), version, chart(answer));
   fill($('#free'), version,
     h('h3', {}, free.length ? `${more ? 'Over ' : ''}${free.length} free, nearest first` : 'Nothing is free. Try further away.'),

@@ -1,6 +1,7 @@
 // The crews and incidents that the page has met, as suggestions, and the search by part of a name.
 import { get } from './api.js';
 import { $, fill, h } from './dom.js';
+import { incidents } from './fleet.js';
 import { meetOwners } from './owners.js';
 import { fold, thisMinute } from './words.js';
 
@@ -27,3 +28,4 @@ export const sample = () => (sampled ??= get('/v1/bookings', { from: thisMinute(
 export const hasPart = (name, text) => fold(name).includes(fold(text));
 
 addEventListener('focusin', ({ target }) => ['crews', 'incidents'].includes(target.list?.id) && sample());
+addEventListener('incidents', () => meet(incidents.map(({ name }) => ({ incident: name }))));

@@ -96,7 +96,8 @@ export function needFields(slot, fallbacks) {
   const { search } = slot;
   if (search) {
     fields.kind.value = [...fields.kind.options].find(({ value }) => fold(value) === fold(search.kind))?.value ?? '';
-    [fields.km.value, fields.place.value] = [search.within_km, `${search.near.lat}, ${search.near.lon}`];
+    fields.km.value = search.within_km;
+    if (search.near) [fields.place.value, fields.place.dataset.given] = [`${search.near.lat}, ${search.near.lon}`, ''];
   }
   const demands = search ?? fallbacks?.find(({ kind }) => kind);
   const { units: shunned, where } = shunnedBy(demands);

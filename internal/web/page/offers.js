@@ -1,9 +1,9 @@
 // @ts-check
 // The replica's offers for unfilled requests: putting one in words, and taking many at once.
-/** @import { Offer, Result } from 'api' */
+/** @import { Diversion, Offer, Result } from 'api' */
 import { get, getAll, post } from './api.js';
 import { newID } from './outbox.js';
-import { DAY_MS, count, distance, fold, list, span } from './words.js';
+import { DAY_MS, count, crewOf, distance, dotted, fold, list, span } from './words.js';
 
 const BATCH_MAX = 100; // books, since nginx takes no more than 1 MiB
 
@@ -20,6 +20,10 @@ export function offerWords(offer) {
   const all = list([...new Set(others), ...gaps.map((gap) => `nothing for ${span(gap)}`)]);
   return keeps ? `Keep ${names(units.filter((unit) => isOwn(offer, unit)))}, with ${all}` : `Free: ${all}`;
 }
+
+/** @type {(diversion: Diversion) => string} */
+export const diversionWords = ({ units, bookings }) =>
+  `Of a lower priority: ${list(units.map((unit) => `${unit.resource} (${distance(unit.distance_km)})`))}, now with ${list(bookings.map((booking) => dotted(crewOf(booking), booking.incident)))}.`;
 
 /** @type {(offer: Offer) => string} */
 export const takeLabel = ({ units, keeps_rest: keeps, gaps }) => (gaps ? 'Keep the rest, and leave the gap' : keeps ? 'Keep the rest, and fill the gap' : `Fill with ${names(units)}`);

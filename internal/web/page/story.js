@@ -4,7 +4,7 @@ import { compared } from './capable.js';
 import { atOneTime, beyond, concerned, joined, lostTime, minus, sameTime, toCome, without } from './difference.js';
 import { radioWords } from './reach.js';
 import { user } from './user.js';
-import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
+import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf, warningWords } from './words.js';
 
 const SOON_HOURS = 12;
 const NAMED_MAX = 4;
@@ -16,6 +16,7 @@ const CAUSES = {
   unknown_resource: () => 'it is not in the fleet',
   none_nearby: () => 'nothing suitable is free nearby',
   own_need: () => 'another unit of the same booking took it',
+  over_limit: () => 'it would work more hours than a duty limit allows',
   on_hold: () => 'it is held for another camp',
   own_hold: () => 'this camp is cut off, so a unit that is held for it came first',
   better_choice: () => 'one that you preferred came free',
@@ -50,7 +51,7 @@ const CAUSES = {
 
 const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 /** @type {(thing: { cause?: string, by?: string, reason?: string }) => string | undefined} */
-export const why = ({ cause, by, reason }) => sentence(CAUSES[cause]?.(by) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
+export const why = ({ cause, by, reason }) => sentence((cause === 'over_limit' && reason || CAUSES[cause]?.(by)) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
 const told = (...sentences) => sentences.filter(Boolean).join(' ');
 
 // replacements names the slots that have come, each beside the one that it replaces. It leaves out a time that goes without saying.
@@ -96,11 +97,11 @@ export function startOf(change) {
 
 export const isSoon = (change) => !change.past && startOf(change) < Date.now() + SOON_HOURS * HOUR_MS;
 
-// inOrder puts first what has left a crew with nothing, and last what is over. Within those, the soonest comes first.
+// inOrder puts first what has left a crew with nothing, and last what is over. Within those it goes by priority, and then by start.
 export function inOrder(changes) {
   const rank = (change) => (change.past ? 2 : isDire(change) ? 0 : 1);
   return changes.map((change) => ({ change, rank: rank(change), start: startOf(change) }))
-    .sort((a, b) => a.rank - b.rank || a.start - b.start).map(({ change }) => change);
+    .sort((a, b) => a.rank - b.rank || (a.change.priority ?? Infinity) - (b.change.priority ?? Infinity) || a.start - b.start).map(({ change }) => change);
 }
 
 // summary gives "3 lost, 41 moved, 5 start within 12 hours".
@@ -186,8 +187,13 @@ const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot
 // A book, an amend or a plan that has been refused will not go through later, unless that was for the time.
 export const refusalStands = (write, { cause }) => Boolean(write.plan || (write.book ?? write.amend)?.keep) && cause !== 'past';
 
-// newsOf returns what the user must be told of a result, or '' if it is what they asked for.
-export function newsOf({ write, about, replaces, untold }, result) {
+// newsOf returns what the user must be told of a result, or '' if it is what they asked for and has no warning.
+export function newsOf(entry, result) {
+  const warnings = new Set([result, ...result.steps ?? []].flatMap((each) => each.warnings ?? []).map(warningWords));
+  return told(outcomeNews(entry, result) || (warnings.size && `Saved: ${entry.about}.`), ...warnings);
+}
+
+function outcomeNews({ write, about, replaces, untold }, result) {
   const needs = (write.book ?? write.amend)?.needs;
   const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued.replace(/booking \S+,/, 'a booking')}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
@@ -199,7 +205,7 @@ export function newsOf({ write, about, replaces, untold }, result) {
       write.book && result.cause !== 'filled' && radioWords(status),
       untold && `Before that: ${untold}`);
   }
-  if (result.steps) return told(...result.steps.map((step, i) => newsOf({ write: write.plan[result.alternative].do[i] }, step)), queued);
+  if (result.steps) return told(...result.steps.map((step, i) => outcomeNews({ write: write.plan[result.alternative].do[i] }, step)), queued);
   if (result.outcome !== 'booked' || !needs) return told(queued);
   // Where an amended or diverted slot starts depends on what has been worked.
   const fills = (slot, need) => sameTime(write.amend || write.book.divert ? { ...slot, start: need.start } : slot, need) && isFirstChoice(slot, need);

@@ -1,23 +1,24 @@
 // @ts-check
 // The requests that got no unit, each with the replica's offer. A dispatcher sees everybody's, and a crew its own.
-/** @import { Need, Offer, Offers, UnfilledPage } from 'api' */
+/** @import { Diversion, Need, Offer, Offers, UnfilledPage } from 'api' */
 import { get } from './api.js';
 import { badge } from './badge.js';
 import { status } from './banner.js';
 import { tagWords, wishesOf } from './capable.js';
 import { ask } from './dialog.js';
+import { agreeOnLosers } from './divert.js';
 import { $, busy, button, excuse, fill, h, laterFocus, latest, say, table } from './dom.js';
 import { doublesList, heldWords } from './doubles.js';
 import { book } from './form.js';
 import { historyButton } from './history.js';
 import { hasPart, meet } from './names.js';
 import { perform } from './notices.js';
-import { offerWords, takeAll, takeLabel, takenWords } from './offers.js';
+import { diversionWords, offerWords, takeAll, takeLabel, takenWords } from './offers.js';
 import { radioWords } from './reach.js';
 import { needWords, why } from './story.js';
 import { restOf } from './swap.js';
 import { user } from './user.js';
-import { count, crewOf, dotted, isOver, span } from './words.js';
+import { count, crewOf, dotted, incidentWords, isOver, span } from './words.js';
 
 const READ_MAX = 2000; // requests with an offer, and as many without
 const PAGE = 50;
@@ -46,6 +47,16 @@ async function load() {
 
 /** @param {Offer} offer */
 const take = (offer) => perform({ book: offer.book }, { urgent: offer.urgent, about: `booking ${needWords(offer.units)}, for ${crewOf(offer)}` });
+
+/**
+ * divert first shows who would lose, as things stand now.
+ * @param {Offer} offer
+ */
+async function divert(offer) {
+  const asked = /** @type {Diversion} */ (offer.divert).book;
+  const losers = await agreeOnLosers(asked.needs);
+  if (losers) await take({ ...offer, units: /** @type {Diversion} */ (offer.divert).units, book: { ...asked, divert: losers } });
+}
 
 /**
  * choose opens the form with the offer, or else with what was asked for.
@@ -95,7 +106,7 @@ function needLine(need, i, needs) {
 function offerLines(offer, km) {
   if (offer.book) return h('p', { class: offer.gaps && 'problem' }, `${offerWords(offer)}.`);
   return offer.may_be_filled_by?.map((booking) => h('p', { class: 'problem' }, `It may be filled already: ${dotted(heldWords(booking), booking.incident)}. If so, withdraw it.`)) ??
-    h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km.`);
+    [h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km.`), offer.divert && h('p', {}, diversionWords(offer.divert))];
 }
 
 /** @type {(offer: Offer, km: number, onTick?: () => void) => HTMLElement} */
@@ -111,12 +122,13 @@ function requestRow(offer, km, onTick) {
     leftOut[target.checked ? 'delete' : 'add'](offer.booking);
     onTick?.();
   };
-  const who = [offer.urgent && h('strong', { class: 'problem' }, 'Urgent '), dotted(crewOf(offer), offer.incident, !offer.request.includes(':') && offer.request)];
+  const who = [offer.urgent && h('strong', { class: 'problem' }, 'Urgent '), dotted(crewOf(offer), incidentWords(offer), !offer.request.includes(':') && offer.request)];
   return h('tr', { class: `card ${offer.urgent ? 'alarm' : ''}` },
     h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(offer.booking), onchange, ...key('tick') }), h('span', {}, who)) : who),
     h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine), offer.note && h('p', {}, `“${offer.note}”`)),
     h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, WHY_UNFILLED[offer.cause] ?? why(offer), ' ', offer.state !== 'committed' && badge(offer))),
-    h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), button('Choose…', () => choose(offer), key('choose')),
+    h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), offer.divert && action('Divert…', 'divert', divert),
+      button('Choose…', () => choose(offer), key('choose')),
       action('Withdraw', 'withdraw', withdraw), user.dispatches && historyButton(offer.booking))));
 }
 

@@ -65,6 +65,11 @@ export const unitsOf = (slots) => list([...new Set(slots.map((slot) => slot.reso
 export const crewOf = ({ crew, by, owner }) => crew || owner || by || 'a crew';
 export const dotted = (...parts) => parts.filter(Boolean).join(' · ');
 
+/** @type {(thing: { incident?: string, priority?: number }) => string | undefined} */
+export const incidentWords = ({ incident, priority }) => (priority ? `${incident} (priority ${priority})` : incident);
+export const attributeWords = (attributes = {}) => Object.entries(attributes).sort().map(([name, value]) => `${name.replaceAll('_', ' ')}: ${value}`);
+export const warningWords = ({ text }) => text.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, (time) => (Date.parse(time) ? `${day(time)} ${clock(time)}` : time));
+
 // fold makes equal the names that people take for the same, as the replica does.
 export const fold = (name = '') => name.normalize('NFKD').replace(/\p{Default_Ignorable_Code_Point}/gu, '').toUpperCase().toLowerCase()
   .replace(/[\u2010-\u2015\u2212]/g, '-').replace(/[‘’ʼ]/g, "'").replace(/[“”]/g, '"').replace(/\s+/g, ' ').trim();

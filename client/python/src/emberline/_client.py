@@ -21,20 +21,23 @@ from .models import (
     Entry,
     Happening,
     Hold,
+    Incident,
+    Limit,
     Listing,
     Nearby,
     Offer,
     Offers,
     Result,
-    SeenWrite,
     ServiceWindow,
     Status,
     Unfilled,
+    Warnings,
     Write,
 )
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
+TOLD_MARKS_MAX = 32
 SEEN_BATCH_MAX = 100  # keeps a batch of them within the 1 MiB that proxies commonly allow
 FILL_BATCH_MAX = 100  # the same for the books of offers
 ID_CLIENT_MAX = 116  # leaves an id room for a colon and any counter
@@ -81,6 +84,8 @@ class Filter(TypedDict, total=False):
     end: str
     apart: bool
     """Only for changes: each booking has its own, and none is refilled."""
+    untold: bool
+    """Only for changes: leave out those of which a dispatcher has told the owner."""
 
 
 class Selecting(Filter, Paging):
@@ -256,16 +261,24 @@ class Client:
 
     def acknowledge(self, changes: Iterable[Change], **options: Unpack[Waiting]) -> None:
         """Says that the owner has seen these changes. It works without a link, like any write."""
-        writes: list[SeenWrite] = []
+        self._mark(changes, None, lambda marks: {"seen": {"marks": marks}}, options)
+
+    def mark_told(self, changes: Iterable[Change], **options: Unpack[Waiting]) -> None:
+        """Records that a dispatcher has told the owners of these changes, as by radio. It works without a link too."""
+        self._mark(changes, TOLD_MARKS_MAX, lambda marks: {"told": {"marks": marks}}, options)
+
+    def _mark(self, changes: Iterable[Change], most: int | None, write_of: Callable[[list[str]], Write], options: Waiting) -> None:
+        lists: list[list[str]] = []
         room = 0
-        for mark in (change["mark"] for change in changes):
-            if len(mark) > room:
-                writes.append({"seen": {"marks": []}})
+        # Release 0.3.1 takes the marks of a refilled change only one by one.
+        for mark in (part for change in changes for part in change["mark"].split(".")):
+            if len(mark) > room or len(lists[-1]) == most:
+                lists.append([])
                 room = SEEN_BYTES_MAX
-            writes[-1]["seen"]["marks"] += mark.split(".")  # release 0.3.1 takes those of a refilled change only one by one
+            lists[-1].append(mark)
             room -= len(mark)
-        for start in range(0, len(writes), SEEN_BATCH_MAX):
-            for result in self.submit_batch(writes[start : start + SEEN_BATCH_MAX], **options):
+        for start in range(0, len(lists), SEEN_BATCH_MAX):
+            for result in self.submit_batch(map(write_of, lists[start : start + SEEN_BATCH_MAX]), **options):
                 if result["outcome"] in ("rejected", "conflict"):
                     raise Failure(f"the acknowledgement was rejected: {result.get('reason', result['outcome'])}")
 
@@ -299,7 +312,7 @@ class Client:
     def unfilled(
         self, *, incident: str = "", kind: str = "", owner: str = "", crew: str = "", mine: bool = False, **options: Unpack[Paging]
     ) -> Iterator[Unfilled]:
-        """Yields the requests that still need a unit: the urgent ones first, and then the soonest."""
+        """Yields the requests that still need a unit: the urgent ones first, then by priority, and then the soonest."""
         return self._pages("/v1/unfilled", "requests", {"incident": incident, "kind": kind, "owner": owner, "crew": crew, "mine": mine, **options})
 
     def offers(self, **terms: Unpack[OfferTerms]) -> Offers:
@@ -350,16 +363,28 @@ class Client:
         """Yields the holds of a site, or of all sites, by id."""
         return self._pages("/v1/holds", "holds", {"site": site, **options})
 
+    def incidents(self, **options: Unpack[Reading]) -> Iterator[Incident]:
+        """Yields the registered incidents, by priority and then by name."""
+        return self._pages("/v1/incidents", "incidents", options)
+
+    def limits(self, **options: Unpack[Reading]) -> Iterator[Limit]:
+        """Yields the duty limits, by id."""
+        return self._pages("/v1/limits", "limits", options)
+
+    def warnings(self, *, start: str = "", end: str = "", kind: str = "", **options: Unpack[Paging]) -> Warnings:
+        """Returns the soonest warnings of units that are booked beyond a duty limit, or for slots that are too far apart."""
+        return cast(Warnings, self._run.transport.call("/v1/warnings", {"from": start, "to": end, "kind": kind, **options}))
+
     def service_windows(self, resource: str, *, start: str = "", end: str = "", **options: Unpack[Reading]) -> Iterator[ServiceWindow]:
         """Yields the times for which a resource is out of service, by start."""
         path = f"/v1/resources/{quote(resource, safe='')}/service-windows"
         return self._pages(path, "service_windows", {"from": start, "to": end, **options})
 
     def available(
-        self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, tags: Sequence[str] = (), **options: Unpack[Paging]
+        self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, tags: Sequence[str] = (), where: str = "", **options: Unpack[Paging]
     ) -> Iterator[Nearby]:
         """Yields free resources, nearest first."""
-        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": join_list(tags)}
+        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": join_list(tags), "where": where}
         return self._pages("/v1/availability", "resources", {**search, **options})
 
     def log(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:

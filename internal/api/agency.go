@@ -1,0 +1,172 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+	"emberline/internal/warn"
+)
+
+// This file has what an agency registers, which is its incidents and its duty limits, and the warnings that follow from those.
+
+var warningKindParam = param{name: "kind", schema: text, doc: "give too_far or over_limit, or leave it out for both"}
+
+func (rd *reader) agencyRoutes() []route {
+	return []route{{
+		method: http.MethodGet, path: "/v1/incidents", rights: trust.Read, serve: rd.listIncidents,
+		name: "list-incidents", summary: "The registered incidents, by priority and then by name",
+		params: reading(), answer: client.Incidents{},
+	}, {
+		method: http.MethodGet, path: "/v1/limits", rights: trust.Read, serve: rd.listLimits,
+		name: "list-limits", summary: "The duty limits, by id",
+		params: reading(), answer: client.Limits{},
+	}, {
+		method: http.MethodGet, path: "/v1/warnings", rights: trust.Read, serve: rd.listWarnings,
+		name: "list-warnings", summary: "The units that are booked beyond a duty limit, or for slots that are too far apart, by start",
+		params: reading(fromParam, toParam, warningKindParam, limitParam), answer: client.Warnings{}, problems: []int{http.StatusGone},
+	}}
+}
+
+func (rd *reader) listIncidents(c *call) (any, error) {
+	var all []*state.Incident
+	err := rd.read(c, func(view state.Reader) { all = slices.Clone(view.Incidents()) })
+	slices.SortStableFunc(all, func(a, b *state.Incident) int { return cmp.Compare(a.Standing(), b.Standing()) })
+	var list client.Incidents
+	for _, i := range all {
+		lat, lon := i.At.Degrees()
+		list.Incidents = append(list.Incidents, client.Incident{Name: i.Name, Lat: lat, Lon: lon, Priority: int32(i.Priority), State: stateOf(i.Tentative)})
+	}
+	return &list, err
+}
+
+func (rd *reader) listLimits(c *call) (any, error) {
+	var all []*state.Limit
+	err := rd.read(c, func(view state.Reader) { all = view.Limits() })
+	var list client.Limits
+	for _, l := range all {
+		list.Limits = append(list.Limits, client.Limit{ID: l.ID, Kind: l.Kind, Tag: l.Tag, Hours: hoursOf(l.Most), InHours: hoursOf(l.Per), State: stateOf(l.Tentative)})
+	}
+	return &list, err
+}
+
+func (rd *reader) listWarnings(c *call) (any, error) {
+	q := &c.query
+	window, kind, limit := q.window(fromParam, toParam), warn.Kind(q.text(warningKindParam)), q.limit()
+	if q.text(fromParam) == "" {
+		window.Start = min(rd.now(), window.End)
+	}
+	if kind != "" && kind != warn.TooFar && kind != warn.OverLimit {
+		q.refuse(warningKindParam)
+	}
+	var all []warn.Warning
+	err := rd.readDuring(c, window, func(view state.Reader) { all = warn.All(view, window) })
+	all = slices.DeleteFunc(all, func(w warn.Warning) bool { return kind != "" && w.Kind != kind })
+	page, _ := cut(all, limit)
+	return &client.Warnings{Warnings: warningsOf(page), More: len(all) - len(page)}, err
+}
+
+func warningsOf(found []warn.Warning) (sent []client.Warning) {
+	for _, w := range found {
+		one := client.Warning{
+			Kind: string(w.Kind), Text: w.Text, Bookings: w.Bookings, Resource: w.Resource,
+			Limit: w.Limit, ExcessHours: hoursOf(w.Excess), DistanceKM: kilometresOf(w.Metres), Nearest: w.Nearest,
+		}
+		if w.End != 0 {
+			one.Start, one.End = w.Start.Time(), w.End.Time()
+		}
+		sent = append(sent, one)
+	}
+	return sent
+}
+
+// A warner adds warnings to the answers to single writes. That takes another turn at the node's lock, so while
+// nothing is registered it looks only now and then.
+type warner struct {
+	idleSince atomic.Pointer[time.Time] // when it last found nothing registered
+}
+
+const warnerRest = time.Second
+
+// wake is for when something has been registered through this replica.
+func (wa *warner) wake() { wa.idleSince.Store(nil) }
+
+// add waits for nothing, and leaves the warnings out if the replica can't be read: the write is stored in any case.
+func (wa *warner) add(n *node.Node, r *client.Result) {
+	if since := wa.idleSince.Load(); r.Outcome != client.Booked && len(r.Steps) == 0 || since != nil && time.Since(*since) < warnerRest {
+		return
+	}
+	view := replica.Tentative
+	if r.State == client.Committed {
+		view = replica.Committed
+	}
+	_ = n.Read(noWait, new(session.Session), view, func(view state.Reader) {
+		if len(view.Incidents())+len(view.Limits()) == 0 {
+			wa.idleSince.Store(new(time.Now()))
+			return
+		}
+		r.Warnings = warningsOf(warn.OfBooking(view, cmp.Or(r.Booking, r.ID)))
+		for i, step := range r.Steps {
+			if step.Outcome == client.Booked {
+				r.Steps[i].Warnings = warningsOf(warn.OfBooking(view, cmp.Or(step.Booking, step.ID)))
+			}
+		}
+	})
+}
+
+func priorityOf(view state.Reader, incident string) int32 {
+	if i := view.Incident(incident); i != nil {
+		return int32(i.Priority)
+	}
+	return 0
+}
+
+func incidentOf(op *client.PutIncident) (i *state.Incident, p *client.Problem) {
+	if i = (&state.Incident{Name: op.Name}); op.Priority < 0 || op.Priority > state.PriorityMax {
+		return i, invalid("priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", state.PriorityMax))
+	} else if !op.Remove {
+		i.Priority = uint8(op.Priority)
+		i.At, p = pointOf(op.Lat, op.Lon)
+	}
+	return i, p
+}
+
+func incidentAsSent(r *booking.Request) *client.PutIncident {
+	op := &client.PutIncident{Name: r.Registration.Name, Priority: int32(r.Registration.Priority), Remove: r.Removes}
+	if !r.Removes {
+		op.Lat, op.Lon = r.Registration.At.Degrees()
+	}
+	return op
+}
+
+// limitOf leaves hours that are out of range as none, which the rules refuse by name.
+func limitOf(op *client.PutLimit) *state.Limit {
+	minutes := func(hours float64) state.Minute {
+		if hours < 0 || hours*60 > booking.LimitWindowMax {
+			return 0
+		}
+		return state.Minute(math.Round(hours * 60))
+	}
+	if op.Remove {
+		return &state.Limit{ID: op.ID}
+	}
+	return &state.Limit{ID: op.ID, Kind: op.Kind, Tag: op.Tag, Most: minutes(op.Hours), Per: minutes(op.InHours)}
+}
+
+func limitAsSent(r *booking.Request) *client.PutLimit {
+	l := r.Limit
+	return &client.PutLimit{ID: l.ID, Kind: l.Kind, Tag: l.Tag, Hours: hoursOf(l.Most), InHours: hoursOf(l.Per), Remove: r.Removes}
+}
+
+func hoursOf(m state.Minute) float64 { return float64(m) / 60 }

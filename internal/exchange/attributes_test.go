@@ -1,0 +1,73 @@
+package exchange
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"emberline/client"
+)
+
+func TestOtherColumnsBecomeAttributes(t *testing.T) {
+	file, err := readAlone(strings.NewReader("#,Unit ID,Kind,Lat,Long,Tank Capacity (gal),State,4WD,Last service,Phone,Rate,Remarks\n"+
+		"1,T-1,tender,44,-121,\"3,000\",IN,no,2027-03-01,'+1 541 555 0100,90,\"kaputt\n seit Montag\"\n"), nil, "rate")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := map[string]string{"tank_capacity_gal": "3,000", "state": "IN", "wd": "no", "last_service": "2027-03-01", "phone": "+1 541 555 0100", "remarks": "kaputt seit Montag"}
+	if diff := cmp.Diff(want, file.Rows[0].Attributes); diff != "" {
+		t.Error(diff)
+	}
+	if doubts := strings.Join(file.Doubts, "\n"); len(file.Doubts) != 2 || !strings.Contains(doubts, `"Remarks" is kept as text, and takes no unit out`) || !strings.Contains(doubts, "with a comma") {
+		t.Errorf("the doubts are %s", doubts)
+	}
+	if diff := cmp.Diff([]string{`the column "#"`, `the column "Rate"`}, file.Ignored); diff != "" {
+		t.Error(diff)
+	}
+	for table, cause := range map[string]string{
+		"Tail No,Tail-No\nT-1,t,1,1,a,b":               `line 2: "Tail-No" and an earlier heading`,
+		"Notes\nT-1,t,1,1," + strings.Repeat("x", 201): `line 2: Notes: has more than 200 bytes`,
+		"Vendor\nT-1,t,1,1,Cami\xf3n":                  `another encoding`,
+	} {
+		if _, err := readAlone(strings.NewReader("id,kind,lat,lon,"+table), nil); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%.40q gives %v, want %s", table, err, cause)
+		}
+	}
+}
+
+func TestAFileChangesOnlyTheAttributesThatItHasColumnsFor(t *testing.T) {
+	file, err := readAlone(strings.NewReader("id,kind,lat,lon,phone,vendor\nT-1,tender,44,-121,555,\n"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	known := client.Resource{ID: "T-1", Attributes: map[string]string{"gallons": "3000", "phone": "111", "vendor": "Acme"}}
+	if diff := cmp.Diff(map[string]string{"gallons": "3000", "phone": "555"}, file.Rows[0].Over(known).Attributes); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestAnExportedFleetIsReadAsItWas(t *testing.T) {
+	fleet := []client.Resource{
+		{ID: "=T, 1", Kind: "@tender", Lat: -44.1234567, Lon: -121, Tags: []string{"-a", "b"}, Attributes: map[string]string{"phone": "+1 555;=2", "kind": "x", "note": "broken pump"}},
+		{ID: "7", Kind: "tender", Lat: 1, Lon: 2, Tags: []string{"a,b;c", "[d"}, InService: true, Attributes: map[string]string{"unit_id": "T-7", "from": "'007", "to": "b", "status": "c"}},
+		{ID: "T-3", Kind: "tender", Lat: 1, Lon: 2, InService: true},
+	}
+	var text bytes.Buffer
+	if err := WriteFleet(&text, []client.Listing{{Resource: fleet[0]}, {Resource: fleet[1]}, {Resource: fleet[2]}}); err != nil {
+		t.Fatal(err)
+	} else if strings.Contains(text.String(), ",+") || strings.Contains(text.String(), `"=`) {
+		t.Errorf("a spreadsheet would run some of\n%s", &text)
+	}
+	file, err := readAlone(&text, nil)
+	if err != nil || len(file.Rows) != len(fleet) {
+		t.Fatal(file.Rows, err)
+	}
+	for i, row := range file.Rows {
+		if diff := cmp.Diff(fleet[i], row.Over(client.Resource{ID: row.ID}), cmpopts.EquateEmpty()); diff != "" {
+			t.Error(diff)
+		}
+	}
+}
