@@ -115,6 +115,11 @@ type voter struct {
 	unnoticed  bool          // its host can't tell that it is forgetful
 	gone       bool          // never starts again
 
+	applyTime  time.Duration // for each proposal, until slowUntil if that is set
+	slowUntil  time.Duration
+	appliedAt  time.Duration
+	commitTime time.Duration // that it gives as its pace
+
 	camp      []uint64      // the commits of a camp that only this voter can reach
 	campDelay time.Duration // until then the camp only tells of them
 
@@ -403,6 +408,14 @@ type testProposal struct{ First, Last, Value uint64 }
 
 func (v *voter) Expect([]byte) {}
 
+func (v *voter) MayApply(int) bool {
+	if v.now < v.appliedAt+v.applyTime && (v.slowUntil == 0 || v.now < v.slowUntil) {
+		return false
+	}
+	v.appliedAt = v.now
+	return true
+}
+
 func (v *voter) Apply(proposal []byte) error {
 	var p testProposal
 	if _, err := binary.Decode(proposal, binary.BigEndian, &p); err != nil {
@@ -439,6 +452,12 @@ func (v *voter) step() {
 	}
 	for _, peer := range v.voters {
 		v.receive(peer)
+	}
+	if v.group.applier.lags() && v.appliedAt != 0 && v.applyTime+v.slowUntil > 0 && !v.witnessing {
+		v.group.Resume()
+	}
+	if v.commitTime > 0 {
+		v.group.NoteApplying(paceCommitsMin, paceCommitsMin*v.commitTime)
 	}
 	v.sync()
 	v.gossip()

@@ -11,7 +11,7 @@ import (
 )
 
 // A report is what a voter tells the others of itself: before each answer to a poll, and again and
-// again while it has no primary, its disk is slow or an administrator's declaration is in force. Unknown fields are skipped.
+// again while it has no primary, its disk is slow, there is a flood or an administrator's declaration is in force. Unknown fields are skipped.
 type report struct {
 	Incarnation uint64
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
@@ -39,8 +39,9 @@ type report struct {
 	SlowDisk time.Duration `cbor:",omitempty"` // see Group.SlowDisk; release 0.3.1 doesn't send it
 
 	// Nor these.
-	KnowsLone bool   `cbor:",omitempty"`
-	Lone      []Lone `cbor:",omitempty"` // now and then; see loneLists
+	KnowsLone bool          `cbor:",omitempty"`
+	Lone      []Lone        `cbor:",omitempty"` // now and then; see loneLists
+	Pace      time.Duration `cbor:",omitempty"` // see pace.go
 }
 
 // A doubt says whether a voter's Record puts it in doubt.
@@ -68,7 +69,7 @@ type reporter struct {
 func (g *Group) tickReport() {
 	l := g.loss
 	asked := l.inForce() || g.forcing()
-	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() && g.syncs.slow() == 0 || !g.clock.due(&l.reporter.dueAt, askEvery) {
+	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() && g.syncs.slow() == 0 && g.pacer.pace == 0 || !g.clock.due(&l.reporter.dueAt, askEvery) {
 		return
 	}
 	if asked && g.leader == raft.None && !l.savingHistory() {
@@ -92,7 +93,7 @@ func (g *Group) report() report {
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()
-	r.SlowDisk = g.syncs.slow()
+	r.SlowDisk, r.Pace = g.syncs.slow(), g.pacer.pace
 	if g.rosterKept() {
 		r.Voters = g.decided.Voters
 	}

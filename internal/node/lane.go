@@ -52,11 +52,28 @@ func (sh *shell) work(l *lane) {
 			emit := sh.emit
 			if job.Lane.GoesFirst() {
 				emit = sh.post
+			} else if job.Lane == replica.Applying {
+				job.Run = sh.inOneTurn(job.Run)
 			}
 			if err := job.Run(emit); err != nil {
 				sh.fail(err)
 			}
 		}
+	}
+}
+
+// inOneTurn has all that a job emits stepped in one turn at the lock, which only posted work interrupts.
+func (sh *shell) inOneTurn(run func(func(replica.Input) bool) error) func(func(replica.Input) bool) error {
+	return func(func(replica.Input) bool) error {
+		var steps []replica.Input
+		err := run(func(in replica.Input) bool { steps = append(steps, in); return true })
+		sh.mu.do(func() {
+			for i := 0; i < len(steps) && err == nil; i++ {
+				sh.mu.runPosted()
+				err = sh.stepLocked(steps[i]).Err
+			}
+		})
+		return err
 	}
 }
 

@@ -62,7 +62,7 @@ func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, 
 	rules := &booking.Rules{FirstLevel: e.FirstLevel}
 	draft := bayou.NewDraft(db.log, rules, past{e.History})
 	draft.UseLanes(e.DraftLanes, rules)
-	inFlight.list = nil // what earlier primaries have left can never commit
+	inFlight.drop(len(inFlight.list)) // what earlier primaries have left can never commit
 	return &primary{
 		env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median,
 		waiting: map[bayou.CSN]proposal{}, proposed: db.head(), inFlight: inFlight,

@@ -15,7 +15,7 @@ import (
 // A proposal is a block on its way through the commit group.
 type proposal struct {
 	packed []byte                      // with its requests
-	block  func() (bayou.Block, error) // may be called alongside Step
+	block  func() (bayou.Block, error) // may be called alongside Step; nil until it is to be decoded
 }
 
 // A proposalForm chooses how the primary's blocks travel to the other voters. Columns take under a third of the bytes of
@@ -55,42 +55,62 @@ func (f *proposalForm) wantsColumns(b bayou.Block) bool {
 	return len(b.Entries) >= columnsMin && f.columns.Load()
 }
 
-// proposals are those in a voter's part of the group's log that have yet to commit. That takes a round trip,
-// in which a job decodes and hashes them, so that Step has only to apply them.
+// proposals are those in a voter's part of the group's log that it has yet to apply. Jobs decode and hash the first
+// few, mostly in the round trip that it takes them to commit, so that Step has only to apply them.
 type proposals struct {
-	list   []proposal
-	coded  atomic.Uint32
-	digest atomic.Pointer[bayou.Digest] // of the last that was decoded, which the next one probably follows
+	list     []proposal
+	decoding int // of the first in the list
+	coded    atomic.Uint32
+	digest   atomic.Pointer[bayou.Digest] // of the last that was decoded, which the next one probably follows
 }
 
-// proposalsMax is about what a voter that catches up is sent at a time. Any more are decoded in Step.
-const proposalsMax = 512
+const (
+	// proposalsMax is more than the group lets wait. Any others are decoded in Step.
+	proposalsMax = 2048
+	// decodedMax are decoded ahead, which makes them several times as large.
+	decodedMax = 32
+)
 
 func (ps *proposals) add(p proposal) {
-	ps.list = append(slices.Delete(ps.list, 0, max(len(ps.list)+1-proposalsMax, 0)), p)
+	ps.drop(max(len(ps.list)+1-proposalsMax, 0))
+	ps.list = append(ps.list, p)
+}
+
+func (ps *proposals) drop(n int) {
+	clear(ps.list[:n])
+	ps.list, ps.decoding = ps.list[n:], max(ps.decoding-n, 0)
 }
 
 // nextLane shares the work on columns out, since one core would not keep up with a flood.
 func (ps *proposals) nextLane() Lane { return Coding + Lane(ps.coded.Add(1)%codingLanes) }
 
-// expect adds another voter's proposal, and returns the jobs that decode it. An error matters only if it commits.
-func (ps *proposals) expect(packed []byte) []Job {
-	decoded := sync.OnceValues(func() (bayou.Block, error) { return decodeProposal(packed) })
-	verified := sync.OnceValues(func() (bayou.Block, error) {
-		b, err := decoded()
-		if before := ps.digest.Swap(new(b.Digest)); before != nil && err == nil {
-			b = b.Verify(*before)
+// expect adds another voter's proposal.
+func (ps *proposals) expect(packed []byte) { ps.add(proposal{packed: packed}) }
+
+// decodeAhead starts the jobs that are due. An error matters only if its proposal commits.
+func (ps *proposals) decodeAhead(out *Output) {
+	for ; ps.decoding < min(len(ps.list), decodedMax); ps.decoding++ {
+		p := &ps.list[ps.decoding]
+		if p.block != nil {
+			continue // this voter has made it
 		}
-		return b, err
-	})
-	ps.add(proposal{packed, verified})
-	job := func(lane Lane, work func() (bayou.Block, error)) Job {
-		return Job{Lane: lane, Run: func(func(Input) bool) error { _, _ = work(); return nil }}
+		packed := p.packed
+		decoded := sync.OnceValues(func() (bayou.Block, error) { return decodeProposal(packed) })
+		p.block = sync.OnceValues(func() (bayou.Block, error) {
+			b, err := decoded()
+			if before := ps.digest.Swap(new(b.Digest)); before != nil && err == nil {
+				b = b.Verify(*before)
+			}
+			return b, err
+		})
+		start := func(lane Lane, work func() (bayou.Block, error)) {
+			out.start(Job{Lane: lane, Run: func(func(Input) bool) error { _, _ = work(); return nil }})
+		}
+		if wire.IsColumns(packed) {
+			start(ps.nextLane(), decoded)
+		}
+		start(Packing, p.block)
 	}
-	if !wire.IsColumns(packed) {
-		return []Job{job(Packing, verified)}
-	}
-	return []Job{job(ps.nextLane(), decoded), job(Packing, verified)}
 }
 
 // take returns the block of a proposal that has committed, and forgets those before it.
@@ -100,7 +120,9 @@ func (ps *proposals) take(packed []byte) (bayou.Block, error) {
 		return decodeProposal(packed)
 	}
 	p := ps.list[i]
-	ps.list = slices.Delete(ps.list, 0, i+1)
+	if ps.drop(i + 1); p.block == nil {
+		return decodeProposal(packed)
+	}
 	return p.block()
 }
 

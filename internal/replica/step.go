@@ -161,6 +161,7 @@ const (
 	SavingHistory
 	SavingCheckpoint
 	Replaying
+	Applying // its jobs emit steps only once they have nothing left to wait for, so a shell may take them in one turn
 	Drafting
 	Packing
 	Coding    // the first of codingLanes, for proposals that are columns

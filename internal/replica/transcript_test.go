@@ -76,7 +76,7 @@ func (n *network) obey(d *datadriven.TestData, args []string) {
 	}
 }
 
-var laneNames = [LaneCount]string{"Loading", "SavingTail", "SavingHistory", "SavingCheckpoint", "Replaying", "Drafting", "Packing"}
+var laneNames = [LaneCount]string{"Loading", "SavingTail", "SavingHistory", "SavingCheckpoint", "Replaying", "Applying", "Drafting", "Packing"}
 
 // found starts a cluster from lines of a name, a role and a site. It commits one tender, and lets
 // the links settle.
