@@ -59,6 +59,27 @@ func TestVoterThatMayLeaveStaysAbsentUntilItHasStopped(t *testing.T) {
 	c.mustGoOn(c.voters[0])
 }
 
+func TestVoterMayLeaveThoughCommitsThenNeedASlowDisk(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 2, 1)
+	slow, east := c.voters[0], c.voters[2]
+	slow.mustAsk(HandOver, c.voters[1].Name)
+	slow.diskDelay = 2 * time.Second
+	c.darken(c.servers...)
+	c.run(10 * time.Second)
+	gap := c.longestGap(func() {
+		began := c.now
+		if east.mustAsk(Leave, ""); c.now-began > 15*time.Second {
+			t.Errorf("it could leave only after %v", c.now-began)
+		}
+		east.crash()
+		c.run(10 * time.Second)
+		east.start()
+	})
+	if gap > 3*slow.diskDelay {
+		t.Errorf("nothing was committed for %v", gap)
+	}
+}
+
 func TestVoterThatIsNotNeededLeavesTheRosterAlone(t *testing.T) {
 	c := newOffices(t, []int{1, 1, 1}, 2, 1)
 	epoch := c.roster.Epoch

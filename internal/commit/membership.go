@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
+	"emberline/internal/trust"
 )
 
 // A decided roster is true whoever tells of it, so a voter goes by the newest that it
@@ -86,7 +87,11 @@ func (g *Group) ratify() {
 
 func (g *Group) callRoll() roll {
 	held := g.raft.matches()
-	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, siteOf: g.host.SiteOf}
+	slow := func(key trust.KeyID) bool {
+		v, _ := g.roster.WithID(idOf(key))
+		return g.leadership.stays(key) && g.SlowDisk(v) > 0 && held.of(v.ID()) != 0
+	}
+	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, slow: slow, siteOf: g.host.SiteOf}
 }
 
 // tendRoster makes the changes that need no administrator.

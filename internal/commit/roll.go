@@ -24,6 +24,7 @@ type roll struct {
 	held    matches
 	fit     quorum.Set // the members that the primary can count on
 	staying quorum.Set // and those that it soon may
+	slow    quorum.Set // those of them whose disks are slow, so that they never catch up while others commit
 	siteOf  func(Voter) string
 }
 
@@ -163,6 +164,7 @@ func (r roll) leave(v Voter) decision {
 		next := placed(r.Keeping(rest), r.siteOf)
 		return next.Suffices(rest) && (!next.Minority() || r.Minority() || r.TwoOffices() && len(r.Voters) == 2)
 	}
+	fitOrSlow := func(key trust.KeyID) bool { return r.fit(key) || r.slow(key) }
 	heir := r.handOver(Voter{}).heir
 	switch {
 	case v == r.primary && heir != Voter{}:
@@ -171,6 +173,8 @@ func (r roll) leave(v Voter) decision {
 		return decision{granted: true}
 	case v != r.primary && mayGoOn(r.fit):
 		return decision{next: r.Keeping(r.fit)}
+	case v != r.primary && mayGoOn(fitOrSlow):
+		return decision{next: r.Keeping(fitOrSlow)}
 	case mayGoOn(r.staying):
 		return decision{}
 	}

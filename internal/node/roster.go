@@ -154,6 +154,7 @@ func (u Unfinished) Error() string { return string(u) }
 
 const (
 	// leavePatience bounds how long a voter puts off its stop while another is catching up.
+	// Beside a slow disk it has twice that, since its absence takes several syncs there.
 	leavePatience = 10 * time.Second
 	// heirPatience bounds how long a primary then waits for its successor to commit the writes that were waiting here.
 	heirPatience = 2 * time.Second
@@ -163,17 +164,21 @@ const (
 func (sh *shell) prepareStop() {
 	var group *commit.Group
 	var waiting []bayou.Name
+	patience := leavePatience
 	sh.look(func(r replica.Reporter) {
 		if log, g := r.Inspect(); g != nil && g.Roster().Votes(VoterOf(sh.cfg.Identity)) && len(g.Roster().Voters) > 1 {
 			if group = g; g.LeadTerm() != 0 {
 				waiting = log.Tips()
+			}
+			if slices.ContainsFunc(g.Roster().Voters, func(v commit.Voter) bool { return g.SlowDisk(v) > 0 }) {
+				patience *= 2
 			}
 		}
 	})
 	if group == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if err := sh.changeGroup(ctx, commit.Leave, "", nil); err != nil {
 		var cost string
