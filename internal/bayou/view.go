@@ -317,6 +317,9 @@ func (v *View) Replayed() int {
 func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
 func (v *View) affordable() bool {
+	if v.ownOnly { // its replay is rationed by the clock, and a rebase that is under way would take more of that
+		return !v.Long() && (!v.resting || v.next != nil)
+	}
 	return !v.resting && v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
 }
 

@@ -18,6 +18,7 @@ func (n *Node) AwaitCommit(ctx context.Context, id, by string) error {
 }
 
 // A waiter waits for the commit of an ID, or until its own write has lost that ID, which may then stay free.
+// One without an ID is a read that waits for the commits which its session names.
 type waiter struct {
 	committed chan struct{}
 	lost      func() bool // called under the lock
@@ -27,7 +28,7 @@ type waiter struct {
 // and a broadcast would have each of them take the lock at every commit.
 func (sh *shell) expectCommit(id string, lost func() bool) chan struct{} {
 	committed := make(chan struct{})
-	if (replica.Reporter{Replica: sh.replica}).CommitOf(id) != 0 || lost() {
+	if id != "" && (replica.Reporter{Replica: sh.replica}).CommitOf(id) != 0 || lost() {
 		close(committed)
 	} else {
 		sh.awaited[id] = append(sh.awaited[id], waiter{committed, lost})
@@ -105,7 +106,7 @@ func (r *ration) run(work, later func()) {
 
 func (sh *shell) scanAwaited(r replica.Reporter) {
 	for id, waiters := range sh.awaited {
-		taken := r.CommitOf(id) != 0
+		taken := id != "" && r.CommitOf(id) != 0
 		sh.awaited[id] = slices.DeleteFunc(waiters, func(w waiter) bool {
 			done := taken || w.lost()
 			if done {

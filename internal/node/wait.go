@@ -79,19 +79,35 @@ func (sh *shell) callUntil(ctx context.Context, b *broadcast, call func(*replica
 	}))
 }
 
+// commitsPatience is how long a call that only commits can mend goes without another try. The voter may lose its primary meanwhile.
+const commitsPatience = 500 * time.Millisecond
+
 // whenCaughtUp repeats a call while it fails with a BehindError. If ctx ends first, it
 // returns the last of those, which says what is missing.
 func (sh *shell) whenCaughtUp(ctx context.Context, call replica.Call) error {
 	var last error
 	var answer unsent
-	err := sh.callUntil(ctx, &sh.moved, func(sv *replica.Service) (bool, error) {
+	var committed chan struct{}
+	try := func(sv *replica.Service) (bool, error) {
 		last = call(sv)
-		if _, behind := errors.AsType[*replica.BehindError](last); behind {
-			return false, nil
+		switch behind, is := errors.AsType[*replica.BehindError](last); {
+		case !is:
+			answer = sh.holdAnswer(sv)
+			return true, last
+		case behind.Committed != nil:
+			committed = sh.expectCommit("", behind.Committed)
 		}
-		answer = sh.holdAnswer(sv)
-		return true, last
-	})
+		return committed != nil, nil
+	}
+	err := sh.callUntil(ctx, &sh.moved, try)
+	for err == nil && committed != nil {
+		patience, cancel := context.WithTimeout(ctx, commitsPatience)
+		_ = sh.awaitCommit(patience, "", committed)
+		cancel()
+		if committed, err = nil, ctx.Err(); err == nil {
+			err = sh.callUntil(ctx, &sh.moved, try)
+		}
+	}
 	if err != nil && err == ctx.Err() {
 		return last
 	}

@@ -118,7 +118,7 @@ func (sv *Service) awaitsReceipts(s *session.Session) bool {
 func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
 	view, seen, w := Committed, session.Session{Commit: s.Commit}, &a.writes[i]
-	if c, e := sv.ownCommit(w); c != 0 { // so its request needn't be decoded again
+	if c, e := sv.ownCommit(a, w); c != 0 { // so its request needn't be decoded again
 		if rec, err := describeRequest(sv.db.view.Committed(), c, e, bayou.Request{}, w.request, &sv.decoded); err == nil {
 			rec.Slots = slices.Clone(rec.Slots)
 			if sv.told(s, &rec.Result); c <= sv.db.view.Point().Commit {
@@ -143,14 +143,18 @@ func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result
 }
 
 // ownCommit returns the commit or the receipt of a write's own copy, if that has got the id and no other write has tried to.
-func (sv *Service) ownCommit(w *accepted) (bayou.CSN, bayou.Entry) {
+func (sv *Service) ownCommit(a *acceptance, w *accepted) (bayou.CSN, bayou.Entry) {
 	switch k, _ := sv.db.view.Committed().Lookup(w.id); {
 	case k.Commit == 0:
 		if r, _ := sv.receiptOf(w.id); r != nil && r.Name == w.copy {
 			return r.Commit, r.Entry
 		}
 	case sv.start.ready && len(k.Conflicts) == 0 && sv.turnedAway(w.id, w.request.By.Name) == 0:
-		if e, _, err := sv.History.Commit(bayou.CSN(k.Commit)); err == nil && e.Name == w.copy {
+		e, kept := a.conflicts.entryOf(bayou.CSN(k.Commit))
+		if !kept {
+			e, _, _ = sv.History.Commit(bayou.CSN(k.Commit))
+		}
+		if e.Name == w.copy && e.Seq != 0 {
 			return bayou.CSN(k.Commit), e
 		}
 	}

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -12,23 +16,41 @@ import (
 // replica holds only the newest, so the others last as long as the oldest call does.
 type conflictFeed struct {
 	commits map[bayou.Name]bayou.CSN
+	own     []Logged // at a voter, the commits of its clients' writes; in a flood the history keeps no block decoded
 	next    *conflictFeed
 }
 
-// extend returns the end of the list, after adding a block's conflicts if it has any.
-func (f *conflictFeed) extend(b bayou.Block) *conflictFeed {
-	end := f
+// extend returns the end of the list, after adding a block's conflicts and its commits of one stream, if it has any.
+func (f *conflictFeed) extend(b bayou.Block, own bayou.Stream) *conflictFeed {
+	var next conflictFeed
 	for i := range b.Entries {
-		if state.OutcomeOf(b.Entries[i].Result) != state.Conflict {
-			continue
+		switch e, c := &b.Entries[i], b.First+bayou.CSN(i); {
+		case state.OutcomeOf(e.Result) == state.Conflict:
+			if next.commits == nil {
+				next.commits = map[bayou.Name]bayou.CSN{}
+			}
+			next.commits[e.Name] = c
+		case e.Stream == own:
+			next.own = append(next.own, Logged{Commit: c, Entry: bayou.Entry{Name: e.Name, ID: strings.Clone(e.ID), Result: strings.Clone(e.Result)}})
 		}
-		if end == f {
-			end = &conflictFeed{commits: map[bayou.Name]bayou.CSN{}}
-			f.next = end
-		}
-		end.commits[b.Entries[i].Name] = b.First + bayou.CSN(i)
 	}
-	return end
+	if next.commits == nil && next.own == nil {
+		return f
+	}
+	f.next = new(next)
+	return f.next
+}
+
+// entryOf returns the entry of a commit, if it is among the own ones of this block or a later one.
+func (f *conflictFeed) entryOf(c bayou.CSN) (e bayou.Entry, found bool) {
+	for ; f != nil; f = f.next {
+		if i, found := slices.BinarySearchFunc(f.own, c, func(l Logged, c bayou.CSN) int { return cmp.Compare(l.Commit, c) }); found {
+			return f.own[i].Entry, true
+		} else if i < len(f.own) {
+			break
+		}
+	}
+	return e, false
 }
 
 // find returns the CSN at which a write was a conflict, in this block or a later one, or zero.

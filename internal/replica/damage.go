@@ -43,7 +43,7 @@ func (v *voter) bear(d Damaged) error {
 // bearInCall turns the damage that a client's call has met into a refusal, if the replica goes on.
 func (v *voter) bearInCall(err error) error {
 	if errors.Is(err, store.ErrDamaged) && v.bear(Damaged{Err: err}) == nil {
-		return &BehindError{"a sound copy of that part of its history"}
+		return &BehindError{Missing: "a sound copy of that part of its history"}
 	}
 	return err
 }

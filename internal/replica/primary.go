@@ -89,14 +89,14 @@ func (p *primary) conclude() {
 }
 
 func (p *primary) hasRoom() bool {
-	return p.group.CanPropose() && p.inFlight.bytes() < inFlightBytesMax
+	return p.group.CanPropose() && p.inFlight.bytesAfter(p.group.Unapplied()) < inFlightBytesMax
 }
 
 func (p *primary) batchDue() bool {
 	if !p.hasRoom() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned || p.db.holdsStranded {
 		return false
 	}
-	n, gap, underWay := p.draft.Untaken(), proposeGap, len(p.inFlight.list)+len(p.waiting)
+	n, gap, underWay := p.draft.Untaken(), proposeGap, max(len(p.inFlight.list)-p.group.Unapplied(), 0)+len(p.waiting)
 	if p.db.log.Own().Seq > p.ownTaken.Seq && n <= proposeOwnMax {
 		gap = proposeGapOwn
 		if p.db.log.Own().Seq > p.ownTaken.Seq+1 && underWay < proposeFew { // or a crash would strand a second client

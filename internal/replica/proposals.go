@@ -126,8 +126,9 @@ func (ps *proposals) take(packed []byte) (bayou.Block, error) {
 	return p.block()
 }
 
-func (ps *proposals) bytes() (n int) {
-	for _, p := range ps.list {
+// bytesAfter leaves out so many of the first.
+func (ps *proposals) bytesAfter(first int) (n int) {
+	for _, p := range ps.list[min(first, len(ps.list)):] {
 		n += len(p.packed)
 	}
 	return n

@@ -115,8 +115,9 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 	if view.Busy() && !p.replaying {
 		// The replay needs the state, so the job only lets other inputs go first.
 		p.replaying = true
+		dueAt := now + p.rest
 		p.out.start(Job{Lane: Replaying, After: p.rest, Run: func(emit func(Input) bool) error {
-			emit(then(func(*Replica) { p.replay(heartbeats) }))
+			emit(then(func(*Replica) { p.replay(heartbeats, p.Now()-dueAt) }))
 			return nil
 		}})
 	}
@@ -204,14 +205,20 @@ func (p *rebaser) campsCommit() bayou.CSN {
 const (
 	sliceLong = 25 * time.Millisecond
 	sliceRest = 3
-	sliceMax  = time.Second // any more was a pause of the whole process
+
+	waitPerSlice, moreSlicesMax = 8 * time.Millisecond, 8
+
+	sliceMax = time.Second // any more was a pause of the whole process
 )
 
-// replay does a few milliseconds of it.
-func (p *rebaser) replay(heartbeats bool) {
+// replay does a few milliseconds of it. A voter's final results wait for its rebase, so that gets a share of a busy lock.
+func (p *rebaser) replay(heartbeats bool, waited time.Duration) {
 	view, began := p.db.view, p.Now()
 	rebasing := view.Rebasing()
 	p.out.Moved = view.Work() || p.out.Moved
+	for more := min(waited/waitPerSlice, moreSlicesMax); more > 0 && view.OwnOnly() && view.Rebasing(); more-- {
+		p.out.Moved = view.Work() || p.out.Moved
+	}
 	// The index keeps pace, so it reads the pages that are at hand, and is ready no later than the view.
 	executed := view.Counters().Executions
 	p.db.indexWaiting(int(min(executed-p.executed, indexedPerTick)))

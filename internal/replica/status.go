@@ -254,10 +254,10 @@ func (r Reporter) Whole() error {
 		return err
 	}
 	if why := r.Disputed(); why != "" {
-		return &BehindError{"a log that is sure to be kept: " + why}
+		return &BehindError{Missing: "a log that is sure to be kept: " + why}
 	}
 	if r.voter != nil && !r.voter.group.Whole() && !r.members.roster.HasRemoved(r.Credential.ID) {
-		return &BehindError{"its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}
+		return &BehindError{Missing: "its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}
 	}
 	return nil
 }
