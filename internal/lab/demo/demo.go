@@ -1,6 +1,7 @@
 // Package demo tells Emberline's story on a real cluster: two crews that can't
 // hear each other want the same tender, helicopter and airtanker. A fallback settles one clash,
-// a hold prevents another, and the crew that lost the third is told. After a longer outage, dispatch fills 350 losses at once.
+// a hold prevents another, and the crew that lost the third is told. A duty limit refuses a long day.
+// After a longer outage, dispatch fills 350 losses at once.
 //
 // Nothing is staged. Every result it prints is what a replica has just answered.
 package demo

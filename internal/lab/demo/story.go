@@ -10,6 +10,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/phrase"
 	"emberline/internal/trust"
 )
 
@@ -69,7 +70,7 @@ func newStory(cfg Config, lab *cluster.Cluster, dir string) (*story, error) {
 func (s *story) tell(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		s.enterFleet, s.hold, s.cut, s.engineBooks, s.engineBooksAircraft, s.plan, s.hotshotsBook, s.heal, s.summarize,
-		s.longOutage, s.fillLosses,
+		s.limitDuty, s.longOutage, s.fillLosses,
 	} {
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 		err := step(stepCtx)
@@ -290,6 +291,9 @@ func (s *story) show(replica string, r client.Result) {
 	s.add("  > %s", line)
 	if r.Reason != "" {
 		s.add("  > %-15s  because %s", "", r.Reason)
+	}
+	for _, w := range r.Warnings {
+		s.add("  > %-15s  %s", "", phrase.Warning(w, time.UTC))
 	}
 	for _, step := range r.Steps {
 		s.show("", step)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 )
 
 // followPage types the commands of a page of the manual, at an office and a camp that has one tender.
@@ -29,6 +30,33 @@ func followPage(t *testing.T, name string) *agency {
 	))
 	a.follow(string(page))
 	return a
+}
+
+func TestIncidentsGuide(t *testing.T) {
+	a := followPage(t, "incidents.md")
+	a.follow(console(
+		"hq$ emberline fill --all --dry-run | sed -n 's/.*(Pine): //p' | sh\nbooked T-22",
+		"hq$ emberline changes --incident Pine\ndiverted\nPine (P3)",
+		"hq$ ! emberline book tender:30km 06:00-07:00 --incident Ceder 2>&1\nneeds a place to measure from",
+		"hq$ ! emberline incident put Elm 44,121 2>&1\n--far",
+		"hq$ emberline incident put cedar --priority 2 && emberline incident remove pine && emberline incident\nPLACE STATE cedar 2 44.1600,-121.3400",
+		"hq$ ! emberline limit put day 30h 1d --tag crew 2>&1\nput_limit.hours\nbinds none",
+		"hq$ emberline limit remove flight-day --wait && ! emberline warnings | grep duty",
+		"camp$ ! emberline limit remove flight-week 2>&1\nrights of admin",
+		"camp$ ! emberline book H-1 14:00-15:00 --override why 2>&1\nrights of dispatcher",
+	))
+}
+
+func TestDispatchRecordsWhomItHasTold(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("book T-14 2099-08-03T06:00+2h --for e41 --id d:1", 0)
+	u.expect("book T-22 2099-08-03T06:00+2h --for h7 --id d:2", 0)
+	u.expect("changes --told", 2, "say whom")
+	u.expect("changes --told --owner e41", 0, `d:1 .*gained`, "Recorded 1 as told")
+	u.expect("changes", 0, `INCIDENT\nd:2 .*\n$`, "--with-told")
+	u.expect("changes d:1 --with-told", 0, `d:1 .*gained, told by .*\n$`)
+	u.expect("amend d:1 T-31 2099-08-03T06:00+2h --wait", 0)
+	u.expect("changes d:1", 0, `d:1 .* T-31`)
 }
 
 func TestPeopleGuide(t *testing.T) {
