@@ -135,7 +135,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
 		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas),
 		fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--holds=", c.Holds), fmt.Sprint("--rebuild=", c.Rebuild), fmt.Sprint("--owners=", c.Owners), fmt.Sprint("--seasons=", c.Seasons),
-		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--receipts=", c.Receipts), fmt.Sprint("--no-floods=", c.NoFloods), fmt.Sprint("--offices=", c.Offices), fmt.Sprint("--mixed=", c.Mixed), fmt.Sprint("--plans=", c.Plans))
+		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--receipts=", c.Receipts), fmt.Sprint("--no-floods=", c.NoFloods), fmt.Sprint("--offices=", c.Offices), fmt.Sprint("--trucks=", c.Trucks), fmt.Sprint("--mixed=", c.Mixed), fmt.Sprint("--plans=", c.Plans))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()
