@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 )
 
 // AboveLevel is the cause for an operation or a field of a rules level that is not in force.
@@ -37,6 +38,15 @@ type Replica struct {
 	Tentative int     `json:"tentative" doc:"The writes that it held and that awaited their commit, others' included."`
 	WaitedS   float64 `json:"waited_s" doc:"The age of the oldest of those then, by the wall clocks."`
 	SilentS   float64 `json:"silent_s" doc:"Since the last word of it. Up to 20 is usual for one that is running."`
+
+	BackedUp time.Time `json:"backed_up,omitzero" doc:"When a voter last sent a whole backup, by its clock."`
+	Problems []Trouble `json:"problems,omitempty" doc:"Why it needs somebody, as of the last word of it. One that is retired or revoked has none."`
+}
+
+// A Trouble is a reason for which a replica needs somebody.
+type Trouble struct {
+	Kind string `json:"kind" doc:"One of disk_low, disk_full, disk_hangs, old_folder, stopped, two_logs, damage, salvaged, clock, cloned, crashed, alarm, too_old, writes_waiting, silent and no_backup. Later releases may add more."`
+	Text string `json:"text" doc:"The same for people."`
 }
 
 // Replicas lists machines by name.
@@ -60,6 +70,9 @@ func (c *Client) Replicas(ctx context.Context, opts ...Option) (Replicas, error)
 
 // NamedLike narrows Replicas to those with some text in their name or site.
 func NamedLike(text string) Option { return func(r *request) { r.query.Set("find", text) } }
+
+// WithProblems narrows Replicas to those that need somebody.
+func WithProblems() Option { return func(r *request) { r.query.Set("problems", "true") } }
 
 // LoneAtMost has Replicas list only so many lone replicas, and first those that need looking after.
 func LoneAtMost(n int) Option { return func(r *request) { r.query.Set("lone_limit", strconv.Itoa(n)) } }

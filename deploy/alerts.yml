@@ -54,24 +54,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has had a write tentative for over an hour. See "No link at all".'
 
-      # The next three are by the voters' word, so they cover machines that can't be scraped. A replica
-      # stays on the voters' list when it is retired or put away, so each ends after a time of silence.
-      - alert: EmberlineReplicaWritesWaiting
-        expr: >-
-          min by (replica, site) (emberline_replica_waited_seconds) > 3600
-          and min by (replica, site) (emberline_replica_silent_seconds) < 7 * 86400
-        for: 5m
+      # The next two are by the voters' word, so they cover machines that can't be scraped.
+      - alert: EmberlineReplicaNeedsSomebody
+        expr: max by (replica, site, problems) (emberline_replica_problems) > 0
+        for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.replica }} held a write that had been tentative for over an hour. Run `emberline status` there.'
-
-      - alert: EmberlineReplicaSilent
-        expr: min by (replica, site) (emberline_replica_silent_seconds) > 2 * 86400 < 7 * 86400
-        labels: {severity: ticket}
-        annotations:
-          summary: >-
-            Nothing has been heard of {{ $labels.replica }} for two days. If it is in use, its bookings are waiting:
-            get it in reach, or see "No link at all".
+          summary: "{{ $labels.replica }} needs somebody: {{ $labels.problems }}. `emberline replicas --problems` has the same in words."
 
       - alert: EmberlineReplicaTooOld
         expr: >-

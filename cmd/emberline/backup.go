@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"emberline/client"
 	"emberline/internal/node"
@@ -15,9 +17,15 @@ import (
 type backupCmd struct {
 	clientFlags
 	File string `arg:"" type:"path" predictor:"file" help:"The file to write, or - for standard output. It holds every booking, but no key."`
+
+	Check    bool   `env:"-" help:"Write no backup, but prove that the file would restore. That takes its size several times over in the folder for temporary files, and no running replica."`
+	Identity string `type:"path" placeholder:"DIR" help:"With --check, the keys of any replica of the cluster. Default: identity in the home."`
 }
 
 func (c *backupCmd) Run(ctx context.Context, h home) error {
+	if c.Check {
+		return c.check(ctx)
+	}
 	return c.at(h, func(d *desk) error {
 		// A voter takes a download that it has sent for saved, unless it is told to wait. One that awaits no backup
 		// doesn't care, and may be of a release that knows no such thing.
@@ -37,6 +45,35 @@ func (c *backupCmd) Run(ctx context.Context, h home) error {
 		}
 		return nil
 	})
+}
+
+func (c *backupCmd) check(ctx context.Context) error {
+	identity, err := loadIdentity(c.Identity)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	dir, err := os.MkdirTemp("", "emberline-check-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	held, err := node.CheckBackup(ctx, filepath.Join(dir, dataDir), identity, file)
+	if errors.Is(err, parcel.ErrRefused) {
+		return exitError{exitInvalid, fmt.Errorf("%s would not restore: %w", c.File, err)}
+	} else if err != nil {
+		return fmt.Errorf("%s did not restore: %w", c.File, err)
+	}
+	where := "any camp's server or laptop"
+	if held.From.Role == trust.Voter {
+		where = "the voter of that name"
+	}
+	_, err = fmt.Printf("%s is a sound backup of %s, with %d commits and %d tentative writes. It restores at %s.\n", c.File, held.From.Name, held.Commit, held.Tentative, where)
+	return err
 }
 
 type restoreCmd struct {

@@ -19,6 +19,7 @@ const (
 	exitUnavailable = 7
 	exitMismatch    = 8
 	exitPartial     = 9
+	exitProblems    = 10
 )
 
 // behindAdvice takes the place of a replica's remedy, which speaks of HTTP.

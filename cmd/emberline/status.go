@@ -64,6 +64,9 @@ func statusRows(s client.Status) [][]string {
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
 	}
+	if dark := darkSites(s.Sites); dark != "" {
+		rows = append(rows, []string{"Dark", dark})
+	}
 	if l := s.Lone; l != nil {
 		said := fmt.Sprintf("%d of %d replicas are in touch", l.Count-l.Silent, l.Count)
 		if l.Silent > 0 {
@@ -112,4 +115,21 @@ func silentLone(l client.Lone) string {
 		names += fmt.Sprintf(" and %d more lone replicas (see `emberline replicas --all`)", more)
 	}
 	return names
+}
+
+// darkSites names the camps and offices of which no voter has word.
+func darkSites(sites []client.Site) string {
+	const namedMax = 100
+	var dark []string
+	for _, s := range sites {
+		if !s.Heard {
+			dark = append(dark, s.Site+" (no word yet)")
+		} else if s.SilentS > quietS {
+			dark = append(dark, fmt.Sprintf("%s (for %s)", s.Site, wholeSeconds(s.SilentS)))
+		}
+	}
+	if len(dark) > namedMax {
+		dark = append(dark[:namedMax], fmt.Sprintf("and %d more", len(dark)-namedMax))
+	}
+	return strings.Join(dark, ", ")
 }

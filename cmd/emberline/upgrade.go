@@ -46,54 +46,6 @@ func (c *versionCmd) Run(ctx context.Context, h home) error {
 		[]string{"Level in force", inForce})
 }
 
-// loneShownMax is how many lone replicas a table has, unless all are asked for.
-const loneShownMax = 50
-
-type replicasCmd struct {
-	Find string `arg:"" optional:"" help:"List only those with this in their name or site."`
-	All  bool   `env:"-" help:"List every lone replica, as --json does. Otherwise it is 50, and first those that need looking after."`
-	jsonFlag
-	clientFlags
-}
-
-func (c *replicasCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error {
-		var narrow []client.Option
-		if c.Find != "" {
-			narrow = append(narrow, client.NamedLike(c.Find))
-		}
-		if s, err := d.Status(ctx); err == nil && s.Lone != nil && !c.All && !c.JSON {
-			narrow = append(narrow, client.LoneAtMost(loneShownMax))
-		}
-		list, err := d.Replicas(ctx, narrow...)
-		if err != nil {
-			return err
-		}
-		if err := c.print(d, list, replicaRows(list.Replicas)...); err != nil || list.LeftOut == 0 {
-			return err
-		}
-		_, err = fmt.Printf("\n%d more lone replicas are left out; give --all, or a part of a name.\n", list.LeftOut)
-		return err
-	})
-}
-
-func replicaRows(replicas []client.Replica) [][]string {
-	span := func(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
-	rows := [][]string{{"NAME", "SITE", "RELEASE", "HIGHEST LEVEL", "LAST HEARD", "BEHIND", "TENTATIVE"}}
-	for _, r := range replicas {
-		row := []string{r.Name, r.Site, r.Version, fmt.Sprint(r.LevelMax), span(r.SilentS) + " ago", fmt.Sprint(r.Lag), fmt.Sprint(r.Tentative)}
-		if r.Version == "" {
-			row = []string{r.Name, r.Site, "unknown", "", "never"}
-		} else if r.Retired {
-			row[len(row)-1] = "retired"
-		} else if r.Tentative > 0 {
-			row[len(row)-1] += ", for " + span(r.WaitedS)
-		}
-		rows = append(rows, row)
-	}
-	return rows
-}
-
 type upgradeCmd struct {
 	Level   uint8         `placeholder:"N" help:"The level to raise the cluster to. Default: the highest that the voter supports."`
 	Yes     bool          `env:"-" help:"Don't ask."`

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -24,7 +25,7 @@ func (o *operator) newMetrics() http.Handler {
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(o.node.Status(), out) }),
 	)
 	if o.identity.Role == trust.Voter {
-		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), uint8(release.LevelMax), out) }))
+		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), out) }))
 	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
@@ -72,23 +73,23 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 // loneSeriesMax bounds the lone replicas that have series of their own.
 const loneSeriesMax = 200
 
-// collectFleet lets one scrape of a voter show every replica. Lone ones are summed up, and are shown by name only while they need looking after.
-func collectFleet(fleet []client.Replica, level uint8, out chan<- prometheus.Metric) {
+// collectFleet lets one scrape of a voter show every replica. Lone ones are summed up, and are shown by name only while they have problems or would stop after an upgrade.
+func collectFleet(fleet []client.Replica, out chan<- prometheus.Metric) {
 	var count, silent, troubled, tentative float64
 	fleet = slices.DeleteFunc(fleet, func(r client.Replica) bool {
 		if r.Lone && !r.Retired {
-			count, silent, troubled, tentative = count+1, silent+oneIf(isSilent(&r)), troubled+oneIf(needsCare(&r, level)), tentative+float64(r.Tentative)
+			count, silent, troubled, tentative = count+1, silent+oneIf(isSilent(&r)), troubled+oneIf(r.Problems != nil), tentative+float64(r.Tentative)
 		}
-		return r.Lone && !needsCare(&r, level)
+		return r.Lone && r.Problems == nil && (r.Retired || r.LevelMax >= uint8(release.LevelMax))
 	})
 	sum := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("emberline_lone_"+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	sum("replicas", "Replicas that are each a site by themselves.", count)
 	sum("silent", "Those of which no voter has word, as when they are switched off.", silent)
-	sum("troubled", "Those with writes that wait, or too old a release.", troubled)
+	sum("troubled", "Those that need somebody.", troubled)
 	sum("tentative_writes", "Writes that awaited their commit at each one's last contact.", tentative)
-	fleet = limitLone(fleet, loneSeriesMax, level)
+	fleet = limitLone(fleet, loneSeriesMax)
 	gauge := func(name, help string, value func(client.Replica) float64) {
 		desc := prometheus.NewDesc("emberline_replica_"+name, help, []string{"replica", "site", "role", "version"}, nil)
 		for _, r := range fleet {
@@ -103,6 +104,16 @@ func collectFleet(fleet []client.Replica, level uint8, out chan<- prometheus.Met
 	gauge("tentative_writes", "Writes that then awaited their commit there.", func(r client.Replica) float64 { return float64(r.Tentative) })
 	gauge("waited_seconds", "Age of the oldest of those then.", func(r client.Replica) float64 { return r.WaitedS })
 	gauge("level_max", "The highest rules level that it supports; 0 if unknown.", func(r client.Replica) float64 { return float64(r.LevelMax) })
+	problems := prometheus.NewDesc("emberline_replica_problems", "The reasons for which it needs somebody, which the label names.", []string{"replica", "site", "role", "problems"}, nil)
+	for _, r := range fleet {
+		var kinds []string
+		for _, p := range r.Problems {
+			kinds = append(kinds, p.Kind)
+		}
+		if m, err := prometheus.NewConstMetric(problems, prometheus.GaugeValue, float64(len(kinds)), r.Name, r.Site, r.Role, strings.Join(kinds, ",")); err == nil {
+			out <- m
+		}
+	}
 }
 
 func oneIf(b bool) float64 {

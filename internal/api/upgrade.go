@@ -27,7 +27,7 @@ var (
 func (o *operator) upgradeRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/replicas", rights: trust.Read, sessionless: true, serve: o.listReplicas,
-		name: "list-replicas", summary: "At a voter: every replica, as last heard of", params: []param{findParam, loneLimitParam}, answer: client.Replicas{},
+		name: "list-replicas", summary: "At a voter: every replica, as last heard of", params: []param{findParam, problemsParam, loneLimitParam}, answer: client.Replicas{},
 	}, {
 		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Read, sessionless: true,
 		serve: func(c *call) (any, error) { return o.planUpgrade(c) },

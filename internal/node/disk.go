@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/store"
+	"emberline/internal/wire"
 )
 
 const diskCheckEvery = time.Second
@@ -28,6 +29,7 @@ func (sh *shell) checkDisk() {
 	var lost bayou.Name
 	sh.mu.do(func() {
 		lost = replica.Reporter{Replica: sh.replica}.LostWrite()
+		sh.stepLocked(replica.ShellTroubles(sh.troubles()))
 		if sh.stepLocked(space); sh.folder.LacksRoom() {
 			sh.saved.send() // so that writes stop waiting for their sync
 		}
@@ -72,6 +74,17 @@ func (sh *shell) lossAlarm(r replica.Reporter) string {
 	return fmt.Sprintf("this replica's store of tentative writes was damaged: %d writes were salvaged, and %d are known to be missing, unless another replica has them. "+
 		"The last writes before a restart may be missing too. Have the crews check their bookings, check the disk, and then delete %s to end this alarm",
 		loss.Kept, loss.Missing(log.Held), filepath.Join(sh.cfg.Dir, loss.Aside))
+}
+
+// troubles stands for lossAlarm and shunAlarm.
+func (sh *shell) troubles() (t wire.Troubles) {
+	if sh.folder.Tail.Loss() != nil {
+		t |= wire.Salvaged
+	}
+	if sh.cfg.shunned() != nil {
+		t |= wire.Crashed
+	}
+	return t
 }
 
 // joinAlarms leaves out the empty ones.

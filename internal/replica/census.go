@@ -222,6 +222,7 @@ func (l *Link) report(now time.Duration) wire.Report {
 	r := wire.Report{
 		Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
 		Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: now - p.HeardAt(), Linked: true, Key: l.key.ID, Issuer: l.key.Issuer,
+		Troubles: s.Troubles, BackedUp: s.BackedUp,
 	}
 	if s.Retired {
 		r.Retired = l.key.ID
@@ -340,7 +341,7 @@ func (c *census) note(by string, r wire.Report) {
 	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level || old.Linked != r.Linked || old.Key != r.Key {
 		c.news++
 	}
-	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest {
+	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest || old.Troubles != r.Troubles {
 		c.moves++
 	}
 	c.entries[r.Name], c.misleads = latest, c.misleads || c.overlooks(r.Name, r.Level)
@@ -382,6 +383,7 @@ func (e censusEntry) asOf(now time.Time) wire.Report {
 type FleetEntry struct {
 	wire.Report
 	Lag    bayou.CSN     // how far it then was behind the commits that are here now
+	Gone   bool          // it is retired or revoked, or a voter that has been removed
 	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
 }
 
@@ -390,10 +392,12 @@ type FleetEntry struct {
 func (r Reporter) Replicas() (list []FleetEntry) {
 	head := r.db.head()
 	self := wire.Report{Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax, Commit: head}
+	self.Troubles, self.BackedUp = r.health.troubles, r.health.backedUp
 	self.Tentative, self.Oldest = antientropy.Backlog(r.db.log)
 	now, list := r.Wall(), make([]FleetEntry, 0, len(r.census.entries)+len(r.census.lone.entries)+1)
 	add := func(report wire.Report) {
 		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
+		e.Gone = e.HasRetired() || !e.Lone() && (r.census.lone.isRevoked(report) || r.members.roster.HasRemoved(e.Key))
 		if e.Oldest != 0 {
 			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
 		}

@@ -94,7 +94,7 @@ func (c *loneCensus) note(r wire.Report, firstHand bool) (news bool) {
 		r.Key, r.Issuer = e.Key, e.Issuer
 	}
 	r.Retired, r.Linked = cmp.Or(r.Retired, e.Retired), false
-	news = !known || r.Level != e.Level || r.Key != e.Key || r.Retired != e.Retired
+	news = !known || r.Level != e.Level || r.Key != e.Key || r.Retired != e.Retired || r.Troubles != e.Troubles
 	if *e = (loneEntry{censusEntry{Report: r, Heard: heard}, true}); news {
 		c.save(e)
 		c.urgent = true

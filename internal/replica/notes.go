@@ -31,6 +31,7 @@ const (
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // from a restore, until the next start
 	noteBackedUp = "backed-up" // at a voter; see archivist
+	noteBackupAt = "backup-at" // at a voter; see health
 	noteResent   = "resent"    // see resender
 	noteUnhashed = "unhashed"  // at a voter; see seekHashes
 

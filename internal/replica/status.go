@@ -86,30 +86,24 @@ func (r Reporter) Status() Status {
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
 		Twins:     db.view.Committed().Twins(),
-		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm(), r.voter.rosterAlarm()),
+		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(),
 		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
 	s.Holds = r.steward.awaited()
 	s.Progress.Left = r.gauge.left()
-	if err := db.log.Contradicted(); err != nil {
-		s.Alarm = err.Error() + "; clients may have been given a false final result"
+	for _, a := range r.alarms() {
+		s.Alarm = cmp.Or(s.Alarm, a.text)
 	}
-	s.Alarm = cmp.Or(r.Disputed(), r.surplusAlarm(), s.Alarm)
 	if db.space == Full {
 		s.Refusing = diskFull
 	} else if db.flush.hangs() {
-		s.Refusing, s.Alarm = diskHangs, cmp.Or(s.Alarm, diskHangs)
+		s.Refusing = diskHangs
 	}
-	s.Alarm = cmp.Or(s.Alarm, r.clones.alarm(now))
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Leads = r.voter.voting() && r.voter.group.LeadTerm() != 0
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
-	if s.UpgradeNeeded || db.log.Stopped() != nil {
-		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
-	}
-	s.Alarm = cmp.Or(s.Alarm, r.moment.alarm())
 	if why := db.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
 	}

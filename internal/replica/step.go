@@ -82,20 +82,21 @@ const (
 	Full
 )
 
-func (Call) input()      {}
-func (Tick) input()      {}
-func (Space) input()     {}
-func (BackedUp) input()  {}
-func (Enrolled) input()  {}
-func (Opened) input()    {}
-func (Received) input()  {}
-func (Hastened) input()  {}
-func (Writable) input()  {}
-func (Closed) input()    {}
-func (Damaged) input()   {}
-func (loaded) input()    {}
-func (jobResult) input() {}
-func (Job) input()       {}
+func (Call) input()          {}
+func (Tick) input()          {}
+func (Space) input()         {}
+func (BackedUp) input()      {}
+func (ShellTroubles) input() {}
+func (Enrolled) input()      {}
+func (Opened) input()        {}
+func (Received) input()      {}
+func (Hastened) input()      {}
+func (Writable) input()      {}
+func (Closed) input()        {}
+func (Damaged) input()       {}
+func (loaded) input()        {}
+func (jobResult) input()     {}
+func (Job) input()           {}
 
 var (
 	// ErrRevoked means that the peer is shut out. The shell tells it so, with wire.Revoked.

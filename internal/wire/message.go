@@ -125,6 +125,10 @@ type Status struct {
 	Load       Load   `cbor:"39,keyasint,omitzero"`  // between voters
 	Refer      string `cbor:"43,keyasint,omitempty"` // from a voter: the one that the receiver had better turn to
 
+	// For the census; told to voters and in its own site.
+	Troubles Troubles `cbor:"60,keyasint,omitempty"`
+	BackedUp int64    `cbor:"61,keyasint,omitempty"` // between voters: when the sender last was, in seconds since 1970
+
 	// About holds.
 	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space
 	Asked Asked  `cbor:"51,keyasint,omitempty"` // of a receiver that is Full
@@ -146,6 +150,24 @@ type Load struct {
 
 	Lag time.Duration `cbor:"4,keyasint,omitempty"` // for which it has known of a commit that it has yet to apply
 }
+
+// Troubles are the reasons for which a replica needs somebody, a bit for each. Their words stay at the
+// replica, since every heartbeat would carry them, and a thief could have an office show any text.
+type Troubles uint16
+
+const (
+	DiskLow Troubles = 1 << iota
+	DiskFull
+	DiskHangs
+	OldFolder
+	Stopped // it can't apply the commits
+	TwoLogs
+	Damage
+	Salvaged
+	WrongClock
+	Cloned
+	Crashed
+)
 
 // A SealedHead is the end of a block without its entries. It proves that a commit was made.
 type SealedHead struct {
@@ -250,6 +272,10 @@ type Report struct {
 	Issuer [8]byte `cbor:"12,keyasint,omitzero"`
 	// Retired is a key whose Status has said so. A voter tells a server of it without a Name or Key, which release 0.3.1 passes over.
 	Retired [8]byte `cbor:"13,keyasint,omitzero"`
+
+	// As in Status.
+	Troubles Troubles `cbor:"14,keyasint,omitempty"`
+	BackedUp int64    `cbor:"15,keyasint,omitempty"`
 }
 
 // Hashes asks another voter for the hashes of some commits' requests, or gives them.

@@ -45,22 +45,18 @@ function camp({ links }) {
 }
 
 // machines lists first those that need looking after.
-function machines(replicas, { level, sites = [] }, leftOut) {
+function machines(replicas, { sites = [] }, leftOut) {
   const dark = new Set(sites.filter(isDark).map(({ site }) => site));
-  const troubles = ({ site, lone, silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
-    ({ silent: (silent > SILENT_S || dark.has(site)) && (!lone || tentative > 0), waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
-  const troubled = (replica) => Object.values(troubles(replica)).includes(true);
-  const line = (replica) => {
-    const { silent, waited, old } = troubles(replica);
-    if (!replica.version) return row(silent, replica.name, replica.site, 'unknown', `${duration(replica.silent_s)} ago`, 'unknown', 'unknown');
-    return row(troubled(replica), replica.name, replica.site, replica.version + (old ? ' (! too old)' : ''),
-      silent || replica.silent_s > SILENT_S ? `${silent ? '! ' : ''}${duration(replica.silent_s)} ago` : 'In touch', count(replica.lag, 'commit'),
-      count(replica.tentative, 'update') + (waited ? `, ! for ${duration(replica.waited_s)}` : ''));
+  const line = ({ name, site, lone, version, silent_s: ago, lag, tentative, waited_s: waited, problems = [] }) => {
+    const silent = ago > SILENT_S || dark.has(site);
+    if (!version) return row(silent, name, site, 'unknown', `${duration(ago)} ago`, 'unknown', 'unknown', '');
+    return row(problems.length > 0, name, site, version, silent ? `${lone ? '' : '! '}${duration(ago)} ago` : 'In touch', count(lag, 'commit'),
+      count(tentative, 'update') + (tentative > 0 && waited > WAITED_S ? `, for ${duration(waited)}` : ''), problems.map(({ text }) => `! ${text}`).join('; '));
   };
-  const worries = replicas.filter(troubled);
+  const worries = replicas.filter((r) => r.problems);
   return [
-    h('h3', {}, `${count(replicas.length + leftOut, 'machine')}${worries.length ? `, ${worries.length} to look after` : ''}`),
-    table(['Machine', 'Site', 'Release', 'Last contact', 'Behind by', 'Waiting there'], [...worries, ...replicas.filter((r) => !troubled(r))].map(line)),
+    h('h3', {}, `${count(replicas.length + leftOut, 'machine')}${worries.length ? `, ${leftOut && worries.length >= LONE_SHOWN ? 'at least ' : ''}${worries.length} to look after` : ''}`),
+    table(['Machine', 'Site', 'Release', 'Last contact', 'Behind by', 'Waiting there', 'Problems'], [...worries, ...replicas.filter((r) => !r.problems)].map(line)),
     leftOut ? h('p', { class: 'quiet' }, `This leaves out ${count(leftOut, 'lone replica')}. To see one, type a part of its name above.`) : [],
   ];
 }
