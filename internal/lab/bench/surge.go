@@ -72,11 +72,13 @@ type surgeRun struct {
 	fault    string
 	office   string // to strike; empty for the primary's
 	duration time.Duration
+	readyCmd string
 	report   SurgeReport
 
 	monitor *monitor
 	laptops []*replica
 	cutSite string
+	doomed  *replica // see awaitKill
 }
 
 // Surge has all sites write at once, and takes the primary away halfway.
@@ -134,7 +136,11 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	struck := s.now()
+	waited, err := s.awaitKill(ctx)
+	if err != nil {
+		return err
+	}
+	struck, end := s.now(), end+waited
 	recovered := min(struck+aftermath, end)
 	if err := errors.Join(s.strike(ctx, recovered), s.probeTrucks(ctx, struck), s.runUntil(ctx, end), load.finish()); err != nil {
 		return err
@@ -188,6 +194,9 @@ func (s *surgeRun) steadyHalf(ctx context.Context, until time.Duration) (before,
 // strike takes the primary away. A cut lasts until the given time; the killed
 // stay dead for the rest of the surge.
 func (s *surgeRun) strike(ctx context.Context, until time.Duration) error {
+	if s.doomed != nil {
+		return s.kill(s.doomed)
+	}
 	primary, err := s.primary(ctx)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ type TrucksOptions struct {
 
 	Duration time.Duration `default:"40s" placeholder:"T" help:"How long all sites write before they go dark. The primary is killed halfway."`
 	Dark     int           `default:"900000" placeholder:"N" help:"Writes that are made while every truck is dark, three quarters of them at the trucks."`
-	ReadyCmd string        `placeholder:"CMD" help:"With --cluster, a command to wait for just before the trucks return."`
+	ReadyCmd string        `placeholder:"CMD" help:"With --cluster, a command to wait for just before the kill, with REPLICA naming the primary, and again without that before the trucks return."`
 }
 
 // TrucksReport holds the figures of Trucks. Those of its two parts call a truck a camp.
@@ -57,6 +57,7 @@ func Trucks(ctx context.Context, opts TrucksOptions) (*TrucksReport, error) {
 			return nil, errors.New("the cluster must list trucks, and no camp")
 		}
 		surge := newSurge(h, SurgeOptions{Duration: opts.Duration})
+		surge.readyCmd = opts.ReadyCmd
 		if err := inTurn(ctx, surge.surge, surge.revive, surge.idle); err != nil {
 			return nil, err
 		}
@@ -82,6 +83,19 @@ func Trucks(ctx context.Context, opts TrucksOptions) (*TrucksReport, error) {
 		r.OfficesFloorS, r.Return.Camps = ratio(8*back.report.DownBytes, uplink.UpBits*int64(len(h.offices()))), nil
 		return r, err
 	})
+}
+
+// awaitKill lets the load run on until whoever hurts a remote cluster is about to kill its primary.
+func (s *surgeRun) awaitKill(ctx context.Context) (waited time.Duration, err error) {
+	remote, ok := s.lab.(*remoteLab)
+	if !ok || s.readyCmd == "" {
+		return 0, nil
+	}
+	began := s.now()
+	if s.doomed, err = s.primary(ctx); err == nil {
+		_, err = remote.run("--ready-cmd", s.readyCmd, remote.naming(s.doomed.Name)...)
+	}
+	return s.now() - began, err
 }
 
 // probeTrucks has every truck take a booking, and notes when the last has its final result.

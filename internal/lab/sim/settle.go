@@ -70,6 +70,9 @@ func (w *world) isolateCamp() {
 		return
 	}
 	camp := pick(w.chance, w.camps()...)
+	for len(w.membersOf(camp)) == 0 { // a truck has driven to another's site
+		camp = pick(w.chance, w.camps()...)
+	}
 	w.trace.printf("world", "all is mended, but %s is cut off", camp.name)
 	w.mend()
 	camp.cut(forever)
