@@ -22,7 +22,7 @@ import (
 
 const (
 	answerBytesMax  = 1 << 30
-	problemBytesMax = 64 << 10
+	problemBytesMax = 2 << 20  // the refusal of a force may name 16,384 replicas
 	smallBodyBytes  = 16 << 10 // not worth watching, which would send it apart from its headers
 	retryFirst      = 50 * time.Millisecond
 	retryMax        = time.Second
