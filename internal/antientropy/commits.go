@@ -24,8 +24,13 @@ type Commits struct {
 func (d *Commits) Costly() bool { return d.Kind == Far && d.UpTo-d.After > 2*bayou.BlockEntriesMax }
 
 // Rest returns what may follow o, which has ended with the commit last, though the session is not asked again.
-// That is nothing unless the peer is still far from the head. Another voter's heartbeats must not wait at all.
+// That is nothing unless more receipts are due, or the peer is still far from the head. Another voter's heartbeats must not wait at all.
+//
+// No commit goes while receipts are due. At one message for each turn at a busy voter's lock, those of a long backlog would always be.
 func (o Outgoing) Rest(last bayou.CSN) Outgoing {
+	if e := o.Excerpt; e != nil && e.after < e.upTo {
+		return Outgoing{Excerpt: e}
+	}
 	if o.Commits == nil || o.Commits.Kind == Group || last <= o.Commits.After || last+chain.ShortMax >= o.Commits.UpTo {
 		return Outgoing{}
 	}

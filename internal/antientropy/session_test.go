@@ -244,6 +244,34 @@ func TestAStandbySeeksReceiptsOnlyAmongTheCommitsSinceItsLinkOpened(t *testing.T
 	}
 }
 
+// A backlog commits faster than a message of receipts for each turn at the lock.
+func TestReceiptsLeaveTurnsForTheLog(t *testing.T) {
+	s := newSide(t, Far)
+	s.terms.Sign, s.terms.ReceiptLag = func(*wire.Receipts) {}, 1
+	s.Greet(wire.Hello{})
+	s.HearStatus(wire.Status{Follow: true})
+	s.must(s.HearAsk(wire.Ask{Names: []bayou.Name{{Stream: own}}}))
+	receipts, turns := 0, 0
+	for range 6 {
+		s.commit(bayou.BlockEntriesMax / 2)
+		s.commit(bayou.BlockEntriesMax / 2)
+		s.commit(bayou.BlockEntriesMax / 2)
+		s.now += 50 * time.Millisecond
+		out := s.Next(s.now, s.terms)
+		if out.Commits != nil {
+			turns++
+		}
+		for ; out.Excerpt != nil; out = out.Rest(0) {
+			m, err := out.Excerpt.message()
+			s.must(err)
+			receipts += len(m.List)
+		}
+	}
+	if turns < 3 || receipts < bayou.BlockEntriesMax*3/2 {
+		t.Errorf("the log had %d turns of 6, beside %d receipts", turns, receipts)
+	}
+}
+
 func TestNoReceiptComesAheadOfAnArchive(t *testing.T) {
 	for has, want := range map[bayou.CSN]bool{10: false, 11: true} {
 		s := newSide(t, Far)

@@ -35,17 +35,18 @@ func (rd *reader) recordRoutes() []route {
 
 // keepIndexed spares the first list after a start, or after a return, the wait for its index. It holds the lock for a tenth of the time at most.
 func (rd *reader) keepIndexed(ctx context.Context, role string) {
-	const catchingUp = 10_000 // commits from one look to the next; a laptop then has no processor time to spare
+	const floodRate = 10_000 // commits a second; a camp then has no processor time to spare
 	for pause, head := time.Duration(0), uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(pause):
 		}
+		usual := uint64(floodRate * max(pause, time.Second/10).Seconds())
 		pause = time.Second
 		_ = rd.node.Read(ctx, new(session.Session), replica.Committed, func(view state.Reader) { // a replica that serves no reads needs no index
 			last := head
-			if head = view.Head(); role == trust.Laptop && head > last+catchingUp {
+			if head = view.Head(); role != trust.Voter && head > last+usual {
 				return
 			}
 			if began := time.Now(); !view.IndexWants(rd.now()) || role == trust.Voter && !view.IndexEdits() {

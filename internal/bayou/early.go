@@ -100,6 +100,13 @@ func (v *View) Hasten(n Name) {
 	}
 }
 
+// Anticipate is Hasten for a client that has been told the result, and may go on to read. A long stretch of its stream waits until it does.
+func (v *View) Anticipate(n Name) {
+	if n.Seq <= v.shown.queuedThrough(n.Stream)+uint64(v.unasked.rate) {
+		v.Hasten(n)
+	}
+}
+
 // applyDue applies receipts until the budget is overdrawn, and reports whether none is left.
 func (v *View) applyDue(r *replay, budget *int) bool {
 	for ; len(r.due) > 0; r.due = r.due[1:] {

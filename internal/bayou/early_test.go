@@ -392,6 +392,12 @@ func TestOnlyReceiptsThatComeInAFloodWaitUntilSomebodyAsks(t *testing.T) {
 		if receipt, _ := camp.ReceiptOf(others.ID); receipt == nil {
 			t.Errorf("with a message every %v, a waiting client gets no result", gap)
 		}
+		soon := writes[view.Receipts()%len(writes)/2*2+perMessage]
+		view.Anticipate(own.Name)
+		view.Anticipate(soon.Name)
+		if work(); view.IsFinal(own.Name) == floods || !view.IsFinal(soon.Name) {
+			t.Fatalf("with a message every %v, the view has %d receipts for clients that have yet to read", gap, view.Receipts())
+		}
 		for i, w := range []*bayou.Write{others, own} {
 			view.Hasten(w.Name)
 			work()
