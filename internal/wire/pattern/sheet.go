@@ -81,7 +81,7 @@ func (s *sheet) symbol(col column, v byte) byte {
 	}
 	if t.due--; s.encoding {
 		c := &t.cells[v]
-		c.count++
+		c.count, t.highest = c.count+1, max(t.highest, v)
 		s.shares = append(s.shares, share{c.start, t.cells[int(v)+1].start - c.start})
 		return v
 	}
@@ -91,7 +91,7 @@ func (s *sheet) symbol(col column, v byte) byte {
 		v++
 	}
 	c := &t.cells[v]
-	c.count++
+	c.count, t.highest = c.count+1, max(t.highest, v)
 	state := uint64(t.cells[int(v)+1].start-c.start)*(s.state>>shareBits) + uint64(at-c.start)
 	if state < stateMin && len(s.symbols) >= 4 {
 		state, s.symbols = state<<32|uint64(binary.LittleEndian.Uint32(s.symbols)), s.symbols[4:]

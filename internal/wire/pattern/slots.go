@@ -105,7 +105,7 @@ func (m *model) formOf(s, like *state.NumberedSlot) (form byte) {
 }
 
 func (m *model) freshSlot(s *state.NumberedSlot) {
-	const inertia = 32 // of the usual start, in bookings
+	const inertia = 16 // of the usual start, in bookings
 	length, from := s.End-s.Start, m.usual/60*60
 	s.Resource = m.term(colTerm.by(13), state.ResourceTerm, s.Resource)
 	s.Start = state.Minute(from + m.split(colHour, colMinute, 60, int64(s.Start)-from))
