@@ -59,6 +59,7 @@ func (s *Session) packEdits() (b []byte) {
 
 func (s *Session) unpackEdits(b []byte) bool {
 	in := state.ReadRow(string(b))
+	s.Edits = slices.Grow(s.Edits, min(len(b)/6, editsMax))
 	for in.Rest() != "" && len(s.Writes) > 0 && len(s.Edits) < editsMax {
 		e := Edit{About: binary.BigEndian.Uint32([]byte{in.Byte(), in.Byte(), in.Byte(), in.Byte()})}
 		e.Name = s.Writes[in.Count(len(s.Writes)-1)]

@@ -96,27 +96,35 @@ func (s *Session) Keep(n int, ticket func(i int) (id string, t booking.Ticket)) 
 
 // joinTickets keeps the latest that there is room for. Of equal stamps, that of a later session counts as the later.
 func (s *Session) joinTickets(others []Session) {
-	var tickets []Ticket
-	lists := min(len(s.Tickets), 1)
-	for _, o := range others {
-		tickets, lists = append(tickets, o.Tickets...), lists+min(len(o.Tickets), 1)
+	lists, longest := [][]Ticket{s.Tickets}, len(s.Tickets)
+	for i := range others {
+		lists, longest = append(lists, others[i].Tickets), max(longest, len(others[i].Tickets))
 	}
-	if len(tickets) == 0 {
-		return
-	} else if lists == 1 { // as for nearly every request
-		s.Tickets = latest(tickets)
+	if lists = slices.DeleteFunc(lists, func(list []Ticket) bool { return len(list) == 0 }); len(lists) < 2 { // as for most requests
+		if len(lists) == 1 && len(s.Tickets) == 0 {
+			s.Tickets = latest(slices.Clone(lists[0]))
+		}
 		return
 	}
 	type key struct {
 		booking.Ticket
 		tag uint16
 	}
-	all, at := make([]Ticket, 0, len(s.Tickets)+len(tickets)), make(map[key]int, len(s.Tickets)+len(tickets))
-	for _, t := range slices.Concat(s.Tickets, tickets) {
-		if i, known := at[key{t.Ticket, t.Tag}]; known {
-			all[i].Stamp = max(all[i].Stamp, t.Stamp)
-		} else {
-			at[key{t.Ticket, t.Tag}], all = len(all), append(all, t)
+	all, at := make([]Ticket, 0, longest+2*len(lists)), make(map[key]int, longest+2*len(lists))
+	for _, list := range lists {
+		i := -1
+		for _, t := range list {
+			// The answers to overlapping requests have nearly the same tickets, in the same order.
+			i++
+			known := i < len(all) && all[i].Ticket == t.Ticket && all[i].Tag == t.Tag
+			if !known {
+				i, known = at[key{t.Ticket, t.Tag}]
+			}
+			if known {
+				all[i].Stamp = max(all[i].Stamp, t.Stamp)
+			} else {
+				i, at[key{t.Ticket, t.Tag}], all = len(all), len(all), append(all, t)
+			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Ticket) int { return cmp.Compare(a.Stamp, b.Stamp) })

@@ -171,13 +171,13 @@ func (c Codec) Decode(header string) (s Session, unread error) {
 	if strings.Count(header, ",") >= tokensMax {
 		return s, ErrTooLong
 	}
-	var all []Session
+	all := make([]Session, 0, min(strings.Count(header, ",")+1, 16))
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
 			continue
 		}
-		if commit, err := strconv.ParseUint(token, 10, 63); err == nil {
-			s.Saw(bayou.CSN(commit))
+		if commit, ok := commitIn(token); ok {
+			s.Saw(commit)
 		} else if one, err := c.decodeOne(token); err != nil {
 			unread = err
 		} else {
@@ -186,6 +186,15 @@ func (c Codec) Decode(header string) (s Session, unread error) {
 	}
 	s.Join(all...)
 	return s, unread
+}
+
+// commitIn reads the id of an event.
+func commitIn(token string) (bayou.CSN, bool) {
+	if token[0] > '9' { // spares an error, which would copy the token
+		return 0, false
+	}
+	commit, err := strconv.ParseUint(token, 10, 63)
+	return bayou.CSN(commit), err == nil
 }
 
 func (c Codec) decodeOne(token string) (Session, error) {

@@ -176,3 +176,29 @@ func FuzzToken(f *testing.F) {
 		}
 	})
 }
+
+// A busy session sends the answers to about six requests, which differ in their last tickets.
+func BenchmarkDecodeOverlapping(b *testing.B) {
+	s := Session{Commit: 1 << 20, Lines: []Line{{state.Line{ID: 1 << 60, Epoch: 3}, 1 << 30}}}
+	write := func(s *Session, n int) {
+		name := bayou.Name{Stream: 7, Seq: uint64(n + 1)}
+		s.Wrote(name)
+		s.Answered("e41", fmt.Sprint(n), name)
+		s.Keep(1, func(int) (string, booking.Ticket) { return fmt.Sprint(n), plain(n) })
+	}
+	for n := range 100 {
+		write(&s, n)
+	}
+	var tokens []string
+	for n := range 6 {
+		answer := s.Clone()
+		write(&answer, 100+n)
+		tokens = append(tokens, codec.Encode(answer))
+	}
+	b.ReportAllocs()
+	for header := strings.Join(tokens, ","); b.Loop(); {
+		if _, err := codec.Decode(header); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
