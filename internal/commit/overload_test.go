@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -46,6 +47,17 @@ func TestACrowdedMachineReplacesADeadPrimaryWithoutItsSlack(t *testing.T) {
 	}
 	primary.crash()
 	if took := c.await("a primary", func() bool { return c.primary() != nil }); took > time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestACrowdedSurvivorDoesNotPutAnElectionOff(t *testing.T) {
+	c, primary, followers := threeSurvivors(t)
+	c.voters[slices.IndexFunc(c.voters, func(v *voter) bool { return v.group == nil })].start()
+	c.settle()
+	followers[0].group.SetSlack(4 * time.Second)
+	primary.cut(true, c.voters...)
+	if took := c.await("another primary", func() bool { return c.primary() != nil && c.primary() != primary }); took > 1500*time.Millisecond {
 		t.Errorf("it took %v", took)
 	}
 }

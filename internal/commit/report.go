@@ -126,6 +126,9 @@ func (g *Group) report() report {
 func (g *Group) stepReport(from uint64, r report) {
 	v, _ := g.roster.WithID(from)
 	g.loss.note(from, r)
+	if !r.Led && g.roster.Counts(v) && g.leader != raft.None && !g.leading() && g.election.hearLeaderless() {
+		must(g.raft.ForgetLeader())
+	}
 	if g.memory.hearFrom(v, r.Lacks); r.Order != nil {
 		g.obey(*r.Order)
 	}
