@@ -24,7 +24,6 @@ type View struct {
 	ownOnly bool
 	inTurn  bool
 	lagging bool
-	resting bool
 
 	precedents precedents
 	touched    state.Touches // by the commits since the base of shown
@@ -43,9 +42,10 @@ type View struct {
 
 // Counters only ever rise.
 type Counters struct {
-	Executions uint64 // the steps that have followed no precedent
-	Rollbacks  uint64
-	ReplayTime time.Duration
+	Executions  uint64 // the steps that have followed no precedent
+	Rollbacks   uint64
+	ReplayTime  time.Duration
+	RebuildTime time.Duration // the part of that in which readers had no view
 }
 
 const (
@@ -191,9 +191,6 @@ func (v *View) KeepInTurn() { v.inTurn = true }
 // hold those up, so the view follows the log by itself only while that takes no more than a slice.
 func (v *View) SetLagging(lagging bool) { v.lagging = lagging }
 
-// SetResting says whether replay has had its share of the time for now. The view then stays on its commit, unless it has nothing to replay.
-func (v *View) SetResting(resting bool) { v.resting = resting }
-
 // SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
 func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }
 
@@ -228,7 +225,12 @@ func (v *View) advance(r *replay, budget int, receipts bool) bool {
 	if v.complete(r) {
 		return true
 	}
-	defer func(began time.Duration) { v.counters.ReplayTime += v.now() - began }(v.now())
+	defer func(began time.Duration, rebuilding bool) {
+		took := v.now() - began
+		if v.counters.ReplayTime += took; rebuilding {
+			v.counters.RebuildTime += took
+		}
+	}(v.now(), r == v.shown && !r.filled)
 	if !v.hasWrites(r) && !v.executeLacking(r, &budget) {
 		return false
 	}
@@ -317,10 +319,10 @@ func (v *View) Replayed() int {
 func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
 func (v *View) affordable() bool {
-	if v.ownOnly { // its replay is rationed by the clock, and a rebase that is under way would take more of that
-		return !v.Long() && (!v.resting || v.next != nil)
+	if v.ownOnly { // a voter spaces its commits by what replay takes
+		return !v.Long()
 	}
-	return !v.resting && v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
+	return v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
 }
 
 func (v *View) earn(credit int) { v.credit = min(v.credit+credit, lookWorkMax) }

@@ -11,10 +11,11 @@ import (
 
 const (
 	// A pace is taken over paceEvery, if that has had paceCommitsMin.
-	paceEvery, paceCommitsMin = 500 * time.Millisecond, 2048
+	// It counts for paceLasts, which outlasts an election.
+	paceEvery, paceCommitsMin, paceLasts = 500 * time.Millisecond, 2048, 5 * time.Second
 	// A voter is outpaced by one that takes less than so many percent of its time, or that has applied lagMin more commits.
 	fasterPercent, lagMin = 60, 32 << 10
-	// A primary hands over once it has been outpaced for outpacedFor. Leading may be what has slowed it, so it goes on
+	// A primary hands over once it has been outpaced for outpacedFor, be it before its election. Leading may be what has slowed it, so it goes on
 	// giving that pace for paceKeptFor, or the post would go round and round.
 	outpacedFor, paceKeptFor = 1500 * time.Millisecond, time.Minute
 	// outpacedDelay puts its campaign after the turns of all the others.
@@ -27,9 +28,10 @@ type pacer struct {
 	took    time.Duration
 	commits int
 	dueAt   time.Duration
+	takenAt time.Duration
 
 	kept, keptUntil time.Duration
-	keptUpAt        time.Duration // when it last was not an outpaced primary
+	keptUpAt        time.Duration // when it last was not outpaced
 }
 
 // NoteApplying takes the time by the clock that the host has needed for a long proposal.
@@ -42,12 +44,13 @@ func (p *pacer) tick(c *clock) {
 	if !c.due(&p.dueAt, paceEvery) {
 		return
 	}
-	if p.commits < paceCommitsMin {
+	if p.commits >= paceCommitsMin {
+		latest := p.took / time.Duration(p.commits)
+		if p.pace, p.takenAt = (cmp.Or(p.pace, latest)+latest)/2, c.now; c.now < p.keptUntil {
+			p.pace = max(p.pace, p.kept)
+		}
+	} else if c.now-p.takenAt >= paceLasts {
 		p.pace = 0
-	} else if latest := p.took / time.Duration(p.commits); c.now < p.keptUntil {
-		p.pace = max(latest, p.kept)
-	} else {
-		p.pace = (cmp.Or(p.pace, latest) + latest) / 2
 	}
 	p.commits, p.took = 0, 0
 }
@@ -77,15 +80,18 @@ func (g *Group) campaignDelay() time.Duration {
 func (g *Group) tickPace() {
 	p, now := &g.pacer, g.clock.now
 	var heirs []Voter
-	if p.tick(&g.clock); g.leading() && (p.pace != 0 || g.applier.lags()) {
-		heirs = among(g.outpacers(), g.callRoll().fit)
+	if p.tick(&g.clock); p.pace != 0 || g.applier.lags() {
+		heirs = g.outpacers()
 	}
 	if len(heirs) == 0 {
 		p.keptUpAt = now
+	}
+	if !g.leading() || len(heirs) == 0 {
 		return
 	}
+	heirs = among(heirs, g.callRoll().fit)
 	settled := g.log.Hard().GetCommit() >= max(g.leadership.termStart, g.leadership.changed) && g.tally.from.Epoch == g.roster.Epoch
-	if settled && !g.provisional() && !g.leadership.handingOver() && (g.LeadTerm() == 0 || now-p.keptUpAt >= outpacedFor) {
+	if len(heirs) > 0 && settled && !g.provisional() && !g.leadership.handingOver() && (g.LeadTerm() == 0 || now-p.keptUpAt >= outpacedFor) {
 		g.logger.Warn("handing over, since this voter's machine is slow", "to", heirs[0].Name, "commit_takes", p.pace)
 		p.kept, p.keptUntil, p.keptUpAt = p.pace, now+paceKeptFor, now
 		g.leadership.beginHandOver(heirs[0])

@@ -102,6 +102,8 @@ func TestASlowVoterCampaignsLast(t *testing.T) {
 	slices.SortFunc(followers, func(a, b *voter) int { return int(a.group.turnAfter(primary.ID()) - b.group.turnAfter(primary.ID())) })
 	followers[0].commitTime, followers[1].commitTime, c.proposing = 20*time.Microsecond, 10*time.Microsecond, false
 	c.run(2 * time.Second)
+	followers[0].commitTime, followers[1].commitTime = 0, 0 // nothing commits while the primary is missed
+	c.run(time.Second)
 	primary.crash()
 	if c.await("a primary", func() bool { return c.primary() != nil }); c.primary() != followers[1] {
 		t.Error("the slow voter leads")

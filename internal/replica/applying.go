@@ -9,16 +9,17 @@ import (
 // So a step that brings word of a commit applies only short proposals. The others are applied in steps of their own, which
 // the group's messages pass. A slow voter then falls behind, where it would hold up every commit that needs it.
 //
-// Those steps come in runs, since clients make the voter replay its own writes after each, however many commits it has had.
-// See journal/a-slow-survivor.md.
+// Those steps come in runs. After each, however many commits it has had, the next client makes the voter replay its own
+// writes. So the runs are spaced by what that costs. See journal/a-slow-survivor.md.
 type applying struct {
 	taken   int  // commits, in the step at hand
 	granted bool // that step is for one proposal of any length
 	putOff  bool // a proposal waits
-	busy    bool // a job is under way
+	busy    bool // a run is under way
 
-	ranAt      time.Duration
-	replayTime time.Duration // the view's, when the last run was asked for
+	resting     bool
+	appliedAt   time.Duration
+	rebuildTime time.Duration // the view's, then
 
 	// The long proposals since the last tick, by which voters compare their machines.
 	commits int
@@ -28,47 +29,56 @@ type applying struct {
 const (
 	// shortCommitsMax are applied in any step, which spares a quiet cluster's writes the wait for a job.
 	shortCommitsMax = 128
-	// runProposalsMax are applied in one turn at the lock.
-	runProposalsMax = 16
-	// Unless that many wait, a run begins only so many times as long after the last as replay has taken since, or else runGapMax.
-	runGapPerReplay, runGapMax = 16, 100 * time.Millisecond
+	// A run is one turn at the lock, and ends at either of these.
+	runProposalsMax, runTimeMax = 16, 40 * time.Millisecond
+	// Unless a whole run waits, applying rests for so many times as long as the replay after it has taken, or else restMax.
+	restPerReplay, restMax = 12, 400 * time.Millisecond
 )
 
 func (h host) MayApply(commits int) bool {
 	a := &h.applying
 	idle := h.primary != nil && h.db.view.Replayed() == 0 // nobody waits for its acknowledgement, and it has nothing to replay
-	may := a.granted || idle || a.taken+commits <= shortCommitsMax && !h.AlwaysApplyLater
-	if a.granted, a.putOff = false, !may; may {
-		a.taken += commits
-	}
+	may := a.granted || !a.resting && (idle || a.taken+commits <= shortCommitsMax && !h.AlwaysApplyLater)
+	a.granted, a.putOff = false, !may
 	return may
 }
 
-// concludeApplying starts the next run. Its job waits until those proposals are decoded, or a step would.
+// noteApplied follows a proposal of so many commits.
+func (v *voter) noteApplied(commits int, began time.Duration) {
+	a := &v.applying
+	a.taken, a.appliedAt, a.rebuildTime = a.taken+commits, v.Now(), v.db.view.Counters().RebuildTime
+	if commits > shortCommitsMax {
+		a.commits, a.took = a.commits+commits, a.took+a.appliedAt-began
+	}
+}
+
+// concludeApplying starts the next run if it is due. Its job waits until those proposals are decoded, or a step would.
 func (v *voter) concludeApplying() {
 	a := &v.applying
-	if v.proposals.decodeAhead(&v.out); !a.putOff || a.busy {
-		a.taken = 0
+	rest := min(restPerReplay*(v.db.view.Counters().RebuildTime-a.rebuildTime), restMax)
+	a.taken, a.resting = 0, v.Now() < a.appliedAt+rest && v.group.Unapplied() < runProposalsMax
+	if v.proposals.decodeAhead(&v.out); !a.putOff || a.busy || a.resting {
 		return
 	}
-	a.taken, a.busy = 0, true
+	a.busy = true
 	run := slices.Clone(v.proposals.list[:min(v.proposals.decoding, runProposalsMax)])
-	replayTime, rest := v.db.view.Counters().ReplayTime, time.Duration(0)
-	if v.group.Unapplied() < runProposalsMax {
-		rest = max(a.ranAt+min(runGapPerReplay*(replayTime-a.replayTime), runGapMax)-v.Now(), 0)
-	}
-	a.ranAt, a.replayTime = v.Now()+rest, replayTime
-	v.out.start(Job{Lane: Applying, After: rest, Run: func(emit func(Input) bool) error {
+	v.out.start(Job{Lane: Applying, Run: func(emit func(Input) bool) error {
 		for _, p := range run {
 			_, _ = p.block()
 		}
-		for left := runProposalsMax; left > 0; left-- {
+		var began time.Duration
+		for i := range runProposalsMax {
 			emit(then(func(*Replica) {
-				if a.busy = left > 1; a.putOff && v.voting() {
+				if i == 0 {
+					began = v.Now()
+				}
+				if a.busy = i < runProposalsMax-1; !v.voting() {
+					a.putOff = false // the group offers it again once it runs
+				} else if a.putOff && v.Now()-began < runTimeMax {
 					a.granted, a.putOff = true, false
 					v.group.Resume()
+					a.granted = false
 				}
-				a.granted, a.putOff = false, a.putOff && v.voting()
 			}))
 		}
 		return nil

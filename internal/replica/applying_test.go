@@ -42,7 +42,6 @@ func TestAVoterGivesUpARebaseOnceItsOwnTailIsShort(t *testing.T) {
 	g.submit(new(Session), Submission{ID: "last:1", Body: cancelBody})
 	g.pass(planEvery, nil)
 	for g.db.log.Uncommitted() > 1 {
-		g.rebaser.paidAt = g.now + rationMax // that rebase has had all the time for replay
 		g.step(Tick{})
 		g.doOne(Drafting)
 		g.work()

@@ -33,9 +33,6 @@ type rebaser struct {
 	shrankAt   time.Duration // when an eighth of the tail last committed, by the log or by receipts
 	backlog    int           // how many it had then
 	unanswered int           // the same for those without a receipt
-
-	replayTime time.Duration // the view's, at the last step
-	paidAt     time.Duration // when all that replay will have had its rest
 }
 
 const (
@@ -49,8 +46,6 @@ const (
 	shrinkRest, shrinkMax = 32, 3 * time.Second
 	// A backlog is ending while it loses each eighth within endingGap, once so many of its writes have committed.
 	endingGap, endingSettledMin = 200 * time.Millisecond, 4096
-	// A voter's replay may draw rationBurst ahead of its rest. Its view waits for that for less than rationMax.
-	rationBurst, rationMax = 50 * time.Millisecond, 500 * time.Millisecond
 	// slowedCostMax bounds how stale a view gets for the machine's load alone.
 	slowedCostMax = 3 * time.Second
 )
@@ -82,8 +77,6 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 	if view.SetLagging(p.lagging || ending); ending && !view.Long() {
 		p.db.flush.history.want(p.History.Mark()) // or the first readers of the new view would wait for all that
 	}
-	resting := p.ration(now)
-	view.SetResting(resting)
 	if p.out.Moved = view.CatchUp() || p.out.Moved; view.Stale() {
 		var hubAt bayou.CSN
 		if source != nil && !source.Far() {
@@ -97,7 +90,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		}
 		p.watch(now, s.tentative, min(s.tentative, p.db.log.Unanswered()))
 		lullAt, awaitsLull := p.lullAt()
-		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || !resting && (awaitsLull && now >= lullAt || p.due(now, s)) {
+		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || awaitsLull && now >= lullAt || p.due(now, s) {
 			p.at, p.builtAt, p.took, p.wanted = head, now, 0, false
 			if s.ownOnly && !p.read {
 				view.ShowHead()
@@ -128,16 +121,6 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 func (p *rebaser) backlogIsEnding(now time.Duration) bool {
 	view := p.db.view
 	return p.shrankAt != 0 && now-p.shrankAt < endingGap && !view.OwnOnly() && view.Settled() > max(view.Replayed(), endingSettledMin)
-}
-
-// ration reports whether replay has had its share of a voter's time. Counted work doesn't show that on a slow machine. There
-// slow commits would lengthen the voter's own tail, and replaying that after each block would slow them further.
-func (p *rebaser) ration(now time.Duration) (resting bool) {
-	view := p.db.view
-	took := view.Counters().ReplayTime - p.replayTime
-	p.replayTime += took
-	p.paidAt = min(max(p.paidAt, now-took)+(1+rebaseRest)*took, now+rationMax)
-	return view.OwnOnly() && view.Replayed() > 0 && p.paidAt > now+rationBurst
 }
 
 // lullAt returns when a view with a short tail is to show the head, unless another commit comes first.
