@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 151
+const checkpointVersion = 160
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -102,6 +102,7 @@ func (t *tape) state(s *Tables) {
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
 	list(t, &s.deferred, t.bytes)
+	t.bytes(&s.names.lines.lines)
 	t.flag(&s.names.numbered)
 	t.spool(&s.wants, s.ledger.Shelf)
 	t.spool(&s.edits, s.ledger.Shelf)

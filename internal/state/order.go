@@ -151,14 +151,11 @@ func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 	if parts&ByPlan != 0 && !IsCounted(id) && strings.Contains(id, ".") {
 		id = id[:strings.LastIndexByte(id, '.')]
 	}
+	if tables, ok := v.rows.(*Tables); ok && tables.deferOrder(t, &Word{By: by, ID: id, Lines: lines}, parts&^ByPlan) {
+		return
+	}
 	edit := latest{parts: parts &^ ByPlan}
 	edit.client, edit.counter = hashClient(by, id)
-	if tables, ok := v.rows.(*Tables); ok && t.Table == ResourceTable {
-		if n, ok := v.fleet.numbers.find(t.ID); ok {
-			tables.deferOrder(n, v.inLines(edit, by, lines))
-			return
-		}
-	}
 	v.settleOrder(t)
 	v.addToOrder(t, v.inLines(edit, by, lines))
 }
@@ -191,50 +188,6 @@ func (v *view) addToOrder(t Target, edits []latest) {
 	}
 	v.rows.setExtra(orders, k, row)
 	v.spill(t, v.outranked)
-}
-
-// deferredBytesMax bounds what one resource may have waiting, and so the pause for settling it, at about a millisecond.
-const deferredBytesMax = 8 << 10
-
-// deferOrder keeps the entries of a put until somebody asks for the order of that resource. Most replicas never do,
-// and with its long rows and trees that order costs as much as all the rest of a put.
-func (t *Tables) deferOrder(n resourceNumber, edits []latest) {
-	extend(&t.deferred, int(n)+1)
-	waiting := append(t.deferred[n], byte(len(edits)))
-	for i := range edits {
-		waiting = edits[i].append(waiting)
-	}
-	if t.deferred[n] = waiting; len(waiting) > deferredBytesMax {
-		t.settle(n)
-	}
-}
-
-// settleOrder comes before the order of a row is read.
-func (v *view) settleOrder(target Target) {
-	if target.Table != ResourceTable {
-		return
-	}
-	t, ok := v.rows.(*Tables)
-	if !ok {
-		t = v.rows.(*Overlay).base
-	}
-	if n, ok := t.fleet.numbers.find(target.ID); ok {
-		if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
-			t.names.mayChange()
-			t.settle(n)
-		}
-	}
-}
-
-func (t *Tables) settle(n resourceNumber) {
-	for in := ReadRow(frozen(t.deferred[n])); in.Rest() != ""; {
-		t.latest = resize(t.latest, int(in.Byte()))
-		for i := range t.latest {
-			t.latest[i] = in.latest()
-		}
-		t.addToOrder(Target{ResourceTable, t.fleet.members[n].ID}, t.latest)
-	}
-	t.deferred[n] = nil
 }
 
 // raise adds an edit to a row's entries, which are kept oldest first.
@@ -277,13 +230,6 @@ func entryEnd(row string, at int) int {
 }
 
 func entryIn(row []byte) latest { return new(ReadRow(frozen(row))).latest() }
-
-// dropOrder is for a booking that takes no more edits.
-func (v *view) dropOrder(k key) {
-	if v.rows.extra(orders, k) != "" {
-		v.rows.setExtra(orders, k, nil)
-	}
-}
 
 // Superseded implements Reader.
 func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, looked int) {

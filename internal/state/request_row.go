@@ -24,8 +24,10 @@ type RequestRow struct {
 	// MovedTo is set if the request has been given another incident or owner. It then has no need here.
 	MovedTo *Labels
 
-	words  []lastWord // oldest first, at most wordsMax
-	setter string     // in an overlay, the write that has set the row
+	words []lastWord // oldest first, at most wordsMax
+	// firstWord is a packed edit that stands for the words, only on the way into the tables. A cancel's has many lines, and few are ever read.
+	firstWord []byte
+	setter    string // in an overlay, the write that has set the row
 }
 
 // A Word is a write that says what a request needs.
@@ -45,6 +47,8 @@ type lastWord struct {
 const (
 	wordsMax  = 32
 	othersMax = 16
+	// packedWord stands in the place of the count of words before a firstWord.
+	packedWord = 0xff
 )
 
 // SameRequester reports whether a number names one row under both labels.
@@ -146,7 +150,7 @@ func (q *RequestRow) append(b []byte) []byte {
 
 func (in *RowReader) requestRow() *RequestRow {
 	q := &RequestRow{Number: in.Text(), Labels: in.labels()}
-	in.requestValue(q)
+	in.requestValue(q, nil)
 	return q
 }
 
@@ -161,7 +165,11 @@ func (q *RequestRow) appendValue(b []byte) []byte {
 	if b = appendFlag(b, q.MovedTo != nil); q.MovedTo != nil {
 		b = appendLabels(b, *q.MovedTo)
 	}
-	b = append(b, byte(len(q.words)))
+	if q.firstWord != nil {
+		b = append(append(b, packedWord), q.firstWord...)
+	} else {
+		b = append(b, byte(len(q.words)))
+	}
 	for _, w := range q.words {
 		b = binary.AppendUvarint(w.append(b), uint64(w.until))
 	}
@@ -172,13 +180,21 @@ func (q *RequestRow) appendValue(b []byte) []byte {
 	return q.Want.append(b)
 }
 
-func (in *RowReader) requestValue(q *RequestRow) {
+// requestValue needs the sets of lines for a row of the tables.
+func (in *RowReader) requestValue(q *RequestRow, sets *lineSets) {
 	if in.Count(1) == 1 {
 		q.MovedTo = new(in.labels())
 	}
-	q.words = resize(q.words, in.Count(wordsMax))
-	for i := range q.words {
-		q.words[i] = lastWord{in.latest(), Minute(in.Uint32())}
+	if sets != nil && strings.HasPrefix(in.Rest(), string([]byte{packedWord})) {
+		in.Byte()
+		for _, l := range sets.readEdit(make([]latest, 0, LinesMax), in, 0, 2) { // as in Record
+			q.remember(lastWord{latest: l})
+		}
+	} else {
+		q.words = resize(q.words, in.Count(wordsMax))
+		for i := range q.words {
+			q.words[i] = lastWord{in.latest(), Minute(in.Uint32())}
+		}
 	}
 	for range in.Count(othersMax) {
 		var other Want
@@ -231,7 +247,7 @@ func (v *view) readRequest(home key, q *RequestRow) {
 		in := ReadRow(strings.Clone(stored))
 		q.Labels, q.setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
 		booking := in.Uint32()
-		if in.requestValue(q); booking != 0 {
+		if in.requestValue(q, &v.names.lines); booking != 0 {
 			q.Booking = v.names.ids.id(key(booking - 1))
 		}
 	}
@@ -332,8 +348,9 @@ func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
 		}
 		v.spare.searches, located.Searches = searches, frozen(searches)
 	}
-	if len(q.words) == 0 {
-		q.words = v.spare.words[:0]
+	if _, committed := v.rows.(*Tables); committed && len(q.words) == 0 && w.Cause != CauseDiverted && word.ID != q.Number {
+		v.spare.word, _ = v.names.lines.appendEdit(v.spare.word[:0], word.By, word.ID, word.Lines)
+		q.firstWord, word = v.spare.word, Word{ID: q.Number}
 	}
 	q.Hear(located, &about, word)
 	v.putRequestAt(home, c, &was, &q)

@@ -83,6 +83,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 
 // share says whether lanes are at work. Meanwhile nobody may add a name.
 func (n *names) share(shared bool) {
+	n.hasLanes = true
 	n.shared, n.ids.shared, n.owners.names.shared, n.sources.numbers.shared = shared, shared, shared, shared
 }
 

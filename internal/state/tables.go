@@ -77,6 +77,7 @@ func (t *Tables) Detach() *Tables {
 	fork.indexed = listIndex{}
 	fork.names = &names{
 		ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+		lines: lineSets{lines: slices.Clip(t.names.lines.lines)},
 	}
 	return fork
 }
