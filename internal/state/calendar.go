@@ -22,7 +22,8 @@ type claim struct {
 type calendar struct {
 	leaves []branch
 	claimFormat
-	owned bool // otherwise a fork may see the leaves
+	hint  uint32 // the leaf that was last fetched for a commit
+	owned bool   // otherwise a fork may see the leaves
 }
 
 // A branch leads to a leaf. A claim is in the first leaf whose bound is not before its end.
@@ -111,7 +112,14 @@ func (l *leaf) rank(w uint64, wordsEach int) (at int) {
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
-func (c *calendar) leafAfter(m Minute) (n int) {
+func (c *calendar) leafAfter(m Minute) int {
+	if n := int(c.hint); n < len(c.leaves) && c.leaves[n].bound > m && (n == 0 || c.leaves[n-1].bound <= m) {
+		return n
+	}
+	return c.searchLeaves(m)
+}
+
+func (c *calendar) searchLeaves(m Minute) (n int) {
 	for size := len(c.leaves); size > 1; size -= size >> 1 {
 		n += ifBelow(uint64(c.leaves[n+size>>1-1].bound), uint64(m)+1, size>>1)
 	}

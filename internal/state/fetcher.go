@@ -8,24 +8,26 @@ import (
 // A fetcher gathers the addresses of some memory that will soon be needed, and then asks for them all at once.
 // A prefetch waits for its address to be translated, and only those that follow closely can wait together.
 type fetcher struct {
-	addresses [256]uintptr
-	count     uint8 // it wraps around, which loses only time
+	addresses [fetchedMax]uintptr
+	count     uint // it wraps around, which loses only time
 }
 
-const lineBytes = 64
+const lineBytes, fetchedMax = 64, 512
 
-func (q *fetcher) line(p unsafe.Pointer) { q.addresses[q.count], q.count = uintptr(p), q.count+1 }
+func (q *fetcher) line(p unsafe.Pointer) {
+	q.addresses[q.count%fetchedMax], q.count = uintptr(p), q.count+1
+}
 
 func (q *fetcher) lines(p unsafe.Pointer, size int) {
 	for at := uintptr(p) &^ (lineBytes - 1); at < uintptr(p)+uintptr(size); at += lineBytes {
-		q.addresses[q.count], q.count = at, q.count+1
+		q.addresses[q.count%fetchedMax], q.count = at, q.count+1
 	}
 }
 
 // send doesn't wait for the memory.
 func (q *fetcher) send() {
 	if q.count > 0 {
-		prefetch(&q.addresses[0], int(q.count))
+		prefetch(&q.addresses[0], int(min(q.count, fetchedMax)))
 	}
 	q.count = 0
 }

@@ -6,24 +6,26 @@ func (f *follower) readChange(s *followStep, commit uint64) bool {
 	c := &f.current
 	c.Outcome, c.Cause, c.Need, c.By, c.At = s.outcome, s.cause, s.flags%resultGiven, f.by(s), s.at
 	c.Position, c.Given, c.commit, c.key = Position{f.from.glossary.stream(s.stream), s.seq}, Credentials{}, commit, s.own
-	if s.flags&resultGiven != 0 {
-		c.Given = f.names.sources.list[s.source].Credentials
+	met := &f.spare.met
+	if met.source = f.source(s); s.flags&resultGiven != 0 {
+		c.Given = f.names.sources.list[met.source].Credentials
 	}
 	c.clientNoted = s.has(formCounted) && f.meanings.clients[s.client].noted
 	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
-	if c.id, c.grants = frozen(f.ids), c.grants[:0]; cap(c.Effects) < int(s.effects) {
+	if c.id, c.grants = frozen(f.ids), f.grants[s.firstSlot-f.firstSlot:][:s.slots]; cap(c.Effects) < int(s.effects) {
 		c.Effects = make([]Effect, s.effects)
 	}
 	c.Effects = c.Effects[:s.effects]
 	if !f.readFirstEffect(s, &c.Effects[0]) || !f.readLaterEffects(s) {
+		met.forget()
 		return false
 	}
-	if met, row := &f.spare.met, &c.Effects[0]; row.Kind == PutBooking {
-		if met.booking, met.key, met.source = row.Booking, s.key, s.source; !s.has(formTarget) {
+	if row := &c.Effects[0]; row.Kind == PutBooking {
+		if met.booking, met.key = row.Booking, s.key; !s.has(formTarget) {
 			met.booking = c.id
 		}
-		if s.row&rowRare == 0 {
-			met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, s.owner
+		if s.row&(rowRare|rowChanged) == rowChanged {
+			met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, f.ownerOf(s)
 		}
 	}
 	return true
@@ -47,8 +49,7 @@ func (f *follower) readFirstEffect(s *followStep, e *Effect) bool {
 	e.setRowFlags(s.row)
 	e.Crew, e.Incident, e.Slots = g.text(crewTerm, s.crew), g.text(incidentTerm, s.incident), e.Slots[:0]
 	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		e.Slots = append(e.Slots, Slot{g.text(resourceTerm, slot.resource), slot.Window, int(slot.choice)})
-		c.grants = append(c.grants, grant{slot.Window, f.meanings.resources[slot.resource] - 1, slot.choice})
+		e.Slots = append(e.Slots, Slot{g.textAt(f.meanings.resources[slot.resource].span), slot.Window, int(slot.choice)})
 	}
 	if f.hadTail {
 		e.Note, e.Owner, e.Maker, e.Noted, e.Version, e.Made, e.Request = "", "", "", "", "", 0, ""

@@ -163,6 +163,11 @@ func (g *Glossary) within(span termSpan) []byte { return g.definitions[span>>8 :
 
 func (g *Glossary) bytes(kind termKind, n term) []byte { return g.within(g.terms[kind][n]) }
 
-func (g *Glossary) text(kind termKind, n term) string { return frozen(g.bytes(kind, n)) }
+func (g *Glossary) text(kind termKind, n term) string { return g.textAt(g.terms[kind][n]) }
+
+// textAt needs one of the glossary's own spans.
+func (g *Glossary) textAt(span termSpan) string {
+	return frozen(g.definitions)[span>>8:][:span&0xff]
+}
 
 func (g *Glossary) stream(n term) uint64 { return little.Uint64(g.bytes(streamTerm, n)) }

@@ -8,12 +8,19 @@ type meanings struct {
 	edition *Edition
 	fleet   *fleet // of the tables that last used them
 
-	resources []resourceNumber // plus one
+	resources []resourceMeaning
 	clients   []clientMeaning
 	sources   []sourceNumber // by stream, without credentials
 	passed    []uint64       // by stream; see follower.stirred
 	combined  combinations
 }
+
+type resourceMeaning struct {
+	number resourceNumber // plus one
+	span   termSpan
+}
+
+const noResource = ^resourceNumber(0)
 
 type clientMeaning struct {
 	number uint32 // plus one
@@ -80,7 +87,7 @@ func (cs combinations) add(terms uint64, n uint32) {
 
 // resource reports false if that is not in the fleet. An earlier commit of the batch may yet put it.
 func (f *follower) resource(n term) (resourceNumber, bool) {
-	if known := f.meanings.resources[n]; known != 0 {
+	if known := f.meanings.resources[n].number; known != 0 {
 		return known - 1, true
 	}
 	return f.findResource(n)
@@ -89,7 +96,7 @@ func (f *follower) resource(n term) (resourceNumber, bool) {
 func (f *follower) findResource(n term) (resourceNumber, bool) {
 	number, ok := f.fleet.numbers.find(f.from.glossary.text(resourceTerm, n))
 	if ok {
-		f.meanings.resources[n] = number + 1
+		f.meanings.resources[n] = resourceMeaning{number + 1, f.from.glossary.terms[resourceTerm][n]}
 	}
 	return number, ok
 }

@@ -5,186 +5,194 @@ import (
 	"unsafe"
 )
 
-// Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
-// time, the processor would wait for each link in turn. So commits pass through a pipeline. Each stage
-// takes one link and asks for the next, which arrives while an earlier commit is applied.
+// Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a time, the processor
+// would wait for each link in turn. So a follower prepares a batch of commits table by table. Each pass takes one link for
+// all of them, and asks for the next. It goes through a list of like things, and so has few branches to guess wrong.
 
-// stages is also how many commits the first stage is ahead of the one that is applied.
-const stages = 8
+// preparedMax is the size of a batch. What it fetches takes about a tenth of the second cache.
+const preparedMax = 64
 
-// step returns that of the nth commit at hand. Those before the first and after the last are not usual.
-func (f *follower) step(n int) *followStep { return &f.steps[n&(len(f.steps)-1)] }
+// A batch is some consecutive commits that have been prepared.
+type batch struct {
+	from, to  int
+	steps     [preparedMax]followStep
+	firstSlot uint32
+	grants    []grant   // the slots from that one on
+	places    []slotRef // of those and of the ones that edits will release
 
-// prepare moves the commits after the nth one stage on. It finds what their names stand for, and changes no answer.
-func (f *follower) prepare(n int) {
-	if n == -stages {
-		clear(f.steps[:])
+	counted, loose, countedEdits, looseEdits, puts stepList
+}
+
+// A stepList has some steps of a batch, in order.
+type stepList struct {
+	list  [preparedMax + 1]uint8
+	count uint8
+}
+
+// addIf has no branch.
+func (l *stepList) addIf(i int, form, flags, wanted byte) {
+	l.list[l.count%(preparedMax+1)] = uint8(i)
+	l.count += uint8((uint32(form&flags^wanted) - 1) >> 31)
+}
+
+func (l *stepList) all() []uint8 { return l.list[:l.count] }
+
+func (b *batch) step(i uint8) *followStep { return &b.steps[i%preparedMax] }
+
+// prepare finds what the names of a batch stand for, and fetches what its commits will touch. It changes no answer.
+func (f *follower) prepare(from int) {
+	f.batch.from, f.batch.to = from, min(from+preparedMax, f.from.Len())
+	f.sortSteps(f.from.commits[from:f.to])
+	f.fetchNames()
+	f.fetchPages()
+	f.findKeys()
+	f.findSlots()
+	f.fetchPuts()
+	for _, s := range f.places {
+		f.calendars[s.resource].fetchBounds(&f.ahead)
 	}
-	if s := f.step(n + stages); n+stages < f.from.Len() {
-		f.fetchMeanings(s, &f.from.commits[n+stages])
-	} else {
-		*s = followStep{}
-	}
-	if s := f.step(n + 7); s.numberedCommit != nil && f.findResources(s) {
-		s.usual = true
-		f.fetchRoots(s)
-	}
-	if s := f.step(n + 6); s.usual {
-		f.fetchBranches(s)
-	}
-	if s := f.step(n + 5); s.usual {
-		f.fetchLeaves(s)
-	}
-	if s := f.step(n + 4); s.usual {
-		f.findKeys(s)
-	}
-	// An edit goes on from its booking's row to the slot that it will release.
-	if s := f.step(n + 3); s.key != s.own {
-		if s.held, s.holds = f.ledger.fetchAnnex(&f.ahead, s.key); s.holds {
-			f.fetchResource(&f.ahead, s.held.resource)
-		}
-	}
-	if s := f.step(n + 2); s.holds {
-		f.calendars[s.held.resource].fetchBounds(&f.ahead)
-	}
-	if s := f.step(n + 1); s.holds {
-		f.calendars[s.held.resource].fetchLeaf(&f.ahead, s.held.start)
+	f.ahead.send()
+	for _, s := range f.places {
+		c := &f.calendars[s.resource]
+		c.hint = c.fetchLeaf(&f.ahead, s.start)
 	}
 	f.ahead.send()
 }
 
-func (f *follower) fetchMeanings(s *followStep, c *numberedCommit) {
-	*s = followStep{numberedCommit: c}
-	for _, slot := range f.from.slotsOf(c) {
-		fetch(&f.ahead, &f.meanings.resources[slot.resource])
+func (f *follower) sortSteps(commits []numberedCommit) {
+	b, last := &f.batch, &commits[len(commits)-1]
+	b.counted.count, b.loose.count, b.countedEdits.count, b.looseEdits.count, b.puts.count = 0, 0, 0, 0, 0
+	for i := range commits {
+		c := &commits[i]
+		b.steps[i] = followStep{numberedCommit: c, usual: !c.has(formWhole)}
+		b.counted.addIf(i, c.form, formCounted, formCounted)
+		b.loose.addIf(i, c.form, formCounted|formWhole, 0)
+		b.countedEdits.addIf(i, c.form, formCountedTarget, formCountedTarget)
+		b.looseEdits.addIf(i, c.form, formTarget|formCountedTarget, formTarget)
+		b.puts.addIf(i, c.form, formPut, formPut)
+		fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
-	fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
-	f.hashNames(s)
+	f.ahead.send()
+	b.firstSlot = commits[0].firstSlot
+	slots := f.from.slots[b.firstSlot : last.firstSlot+uint32(last.slots)]
+	b.grants = resize(b.grants, len(slots))
+	for i, s := range slots {
+		b.grants[i] = grant{s.Window, f.meanings.resources[s.resource].number - 1, s.choice}
+	}
 }
 
-func (f *follower) hashNames(s *followStep) {
-	if s.ownHash = f.fetchName(s.has(formCounted), s.client, s.id, s.booking); s.has(formTarget) {
-		s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
-	} else if s.has(formPut) {
-		s.bookHash = hashText(f.from.glossary.text(resourceTerm, s.target))
-		f.fleet.numbers.fetchEntry(&f.ahead, s.bookHash)
-		fetch(&f.ahead, &f.meanings.resources[s.target])
+func (f *follower) fetchNames() {
+	q, ids := &f.ahead, f.names.ids
+	for _, i := range f.loose.all() {
+		s := f.step(i)
+		s.ownHash = hashText(f.from.text(s.id, s.booking))
+		ids.loose.fetchEntry(q, s.ownHash)
 	}
-}
-
-// findResources reports whether a commit has been taken apart, and names only resources of the fleet.
-func (f *follower) findResources(s *followStep) (ok bool) {
-	if s.has(formPut) {
-		_, ok = f.resource(s.target)
-		return ok
+	for _, i := range f.looseEdits.all() {
+		s := f.step(i)
+		s.bookHash = hashText(f.from.text(s.booking, s.tail))
+		ids.loose.fetchEntry(q, s.bookHash)
 	}
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		if _, ok := f.resource(slot.resource); !ok {
-			return false
+	for _, i := range f.countedEdits.all() {
+		s := f.step(i)
+		if n := f.meanings.clients[s.target].number; n != 0 {
+			ids.fetchPageOf(q, n-1, s.targetCounter, true)
 		}
 	}
-	return !s.has(formWhole)
+	q.send()
 }
 
-// fetchName takes the first link towards a key. It returns the hash of an id that is not counted.
-func (f *follower) fetchName(counted bool, client term, from, to uint32) (hash textHash) {
-	if !counted {
-		hash = hashText(f.from.text(from, to))
-		f.names.ids.loose.fetchEntry(&f.ahead, hash)
-	} else {
-		fetch(&f.ahead, &f.meanings.clients[client])
-	}
-	return hash
-}
-
-func (f *follower) fetchRoots(s *followStep) {
-	ids := f.names.ids
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		f.fetchResource(&f.ahead, f.meanings.resources[slot.resource]-1)
-	}
-	fetchClient := func(client term) {
-		if n := f.meanings.clients[client].number; n != 0 {
-			fetch(&f.ahead, &ids.clients[n-1])
+func (f *follower) fetchPages() {
+	q, ids := &f.ahead, f.names.ids
+	for _, i := range f.countedEdits.all() {
+		s := f.step(i)
+		if n := f.meanings.clients[s.target].number; n != 0 {
+			f.ledger.fetchPage(q, ids.fetchPageOf(q, n-1, s.targetCounter, false))
 		}
 	}
-	if s.has(formCounted) {
-		fetchClient(s.client)
-	}
-	switch {
-	case s.has(formCountedTarget):
-		fetchClient(s.target)
-	case s.has(formTarget):
-		ids.loose.fetchGroup(&f.ahead, s.bookHash)
-	case s.has(formPut):
-		f.fleet.numbers.fetchText(&f.ahead, s.bookHash)
-		fetch(&f.ahead, &f.fleet.members[f.resourcePut(s)])
-	}
-}
-
-func (f *follower) fetchBranches(s *followStep) {
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		f.calendars[f.meanings.resources[slot.resource]-1].fetchBounds(&f.ahead)
-	}
-	if s.has(formCounted) {
-		f.fetchPage(s.client, s.counter, true)
-	}
-	switch loose := &f.names.ids.loose; {
-	case s.has(formCountedTarget):
-		f.fetchPage(s.target, s.targetCounter, true)
-	case s.has(formTarget):
-		if n, ok := loose.fetchGroup(&f.ahead, s.bookHash); ok {
-			fetchText(&f.ahead, loose.groups[n/pageSize].spellings)
-			f.ledger.fetchPage(&f.ahead, loose.groups[n/pageSize].first)
-		}
-	case s.has(formPut):
-		n := f.resourcePut(s)
-		if fetchAll(&f.ahead, f.fleet.members[n]); int(n) < len(f.deferred) {
-			fetch(&f.ahead, &f.deferred[n])
+	for _, i := range f.looseEdits.all() {
+		if n, ok := ids.loose.fetchGroup(q, f.step(i).bookHash); ok {
+			fetchText(q, ids.loose.groups[n/pageSize].spellings)
+			f.ledger.fetchPage(q, ids.loose.groups[n/pageSize].first)
 		}
 	}
+	q.send()
 }
 
-func (f *follower) fetchLeaves(s *followStep) {
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		f.calendars[f.meanings.resources[slot.resource]-1].fetchLeaf(&f.ahead, slot.Start)
-	}
-	if s.has(formCountedTarget) {
-		f.fetchPage(s.target, s.targetCounter, false)
-	} else if s.has(formPut) {
-		m := f.fleet.members[f.resourcePut(s)]
-		fetchText(&f.ahead, m.ID)
-		fetchText(&f.ahead, m.Kind)
-		if n := int(f.resourcePut(s)); n < len(f.deferred) && len(f.deferred[n]) > 0 {
-			fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
+// findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
+func (f *follower) findKeys() {
+	q, ids := &f.ahead, f.names.ids
+	for _, i := range f.counted.all() {
+		if s := f.step(i); s.usual || OutcomeOf(f.from.text(s.rest, s.end)) != Declined {
+			s.own = f.countedKey(s.client, s.counter)
+			s.key = s.own
 		}
 	}
-}
-
-func (f *follower) fetchPage(client term, counter uint64, early bool) {
-	if n := f.meanings.clients[client].number; n != 0 {
-		f.ledger.fetchPage(&f.ahead, f.names.ids.fetchPageOf(&f.ahead, n-1, counter, early))
+	for _, i := range f.loose.all() {
+		s := f.step(i)
+		s.own = ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
+		s.key = s.own
 	}
-}
-
-func (f *follower) findKeys(s *followStep) {
-	if s.has(formCounted) {
-		s.own = f.countedKey(s.client, s.counter)
-	} else {
-		s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
-	}
-	if f.ledger.fetchRow(&f.ahead, s.own); s.has(formCountedTarget) {
+	for _, i := range f.countedEdits.all() {
+		s := f.step(i)
 		s.key = f.countedKey(s.target, s.targetCounter)
-		f.ledger.fetchRow(&f.ahead, s.key)
-	} else if s.key = s.own; s.has(formTarget) {
-		s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
-		f.ledger.fetchRow(&f.ahead, s.key)
+		f.ledger.fetchRow(q, s.key)
 	}
-	if s.changes() {
-		s.owner = f.ownerOf(s)
+	for _, i := range f.looseEdits.all() {
+		s := f.step(i)
+		s.key = ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
+		f.ledger.fetchRow(q, s.key)
 	}
-	s.source = f.source(s)
-	if s.flags&resultGiven != 0 {
-		fetch(&f.ahead, &f.names.sources.list[s.source])
+	for i := range f.steps[:f.to-f.batch.from] {
+		f.ledger.fetchRow(q, f.steps[i].own)
+	}
+	q.send()
+}
+
+// findSlots goes on from the edited bookings' rows to the first slots that they will release.
+func (f *follower) findSlots() {
+	q, b := &f.ahead, &f.batch
+	b.places = b.places[:0]
+	for i := range b.grants {
+		if g := &b.grants[i]; g.resource != noResource || f.findResourceOf(i) {
+			b.places = append(b.places, slotRef{start: g.Start, resource: g.resource})
+		}
+	}
+	for _, edits := range [...]*stepList{&b.countedEdits, &b.looseEdits} {
+		for _, i := range edits.all() {
+			if held, ok := f.ledger.fetchAnnex(q, f.step(i).key); ok {
+				b.places = append(b.places, held)
+			}
+		}
+	}
+	for _, s := range b.places {
+		f.fetchResource(q, s.resource)
+	}
+	q.send()
+}
+
+// findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.
+func (f *follower) findResourceOf(slot int) (ok bool) {
+	at := f.firstSlot + uint32(slot)
+	if f.grants[slot].resource, ok = f.resource(f.from.slots[at].resource); !ok {
+		for i := range f.steps[:f.to-f.batch.from] {
+			s := &f.steps[i]
+			s.usual = s.usual && at-s.firstSlot >= uint32(s.slots)
+		}
+	}
+	return ok
+}
+
+func (f *follower) fetchPuts() {
+	for _, i := range f.puts.all() {
+		s := f.step(i)
+		var n resourceNumber
+		if n, s.usual = f.resource(s.target); s.usual {
+			fetchAll(&f.ahead, f.fleet.members[n])
+			if int(n) < len(f.deferred) && len(f.deferred[n]) > 0 {
+				fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
+			}
+		}
 	}
 }
 
@@ -231,7 +239,7 @@ func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
 
 func (l *looseIDs) fetchEntry(q *fetcher, hash textHash) {
 	home := l.home(hash)
-	q.lines(unsafe.Pointer(&l.index[home]), 3*lineBytes) // it is so full that the next vacancy is often far
+	q.lines(unsafe.Pointer(&l.index[home]), 2*lineBytes) // it is so full that the next vacancy is often far
 }
 
 func (t *idTable) fetchClient(q *fetcher, l *idLookup) {
@@ -322,12 +330,15 @@ func (c *calendar) fetchBounds(q *fetcher) {
 	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(branch{}))*len(c.leaves)))
 }
 
-func (c *calendar) fetchLeaf(q *fetcher, m Minute) {
+// fetchLeaf returns the number of the leaf.
+func (c *calendar) fetchLeaf(q *fetcher, m Minute) (n uint32) {
 	if len(c.leaves) > 0 {
-		l := unsafe.Pointer(c.leaves[c.leafAfter(m)].leaf)
+		n = uint32(c.searchLeaves(m))
+		l := unsafe.Pointer(c.leaves[n].leaf)
 		q.line(l)
 		q.line(unsafe.Add(l, lineBytes))
 		q.line(unsafe.Add(l, 2*lineBytes))
 		q.line(unsafe.Add(l, 3*lineBytes))
 	}
+	return n
 }
