@@ -16,11 +16,9 @@ func (f *follower) readChange(s *followStep, commit uint64) bool {
 		c.Effects = make([]Effect, s.effects)
 	}
 	c.Effects = c.Effects[:s.effects]
-	if !f.readFirstEffect(s, &c.Effects[0]) || !f.readLaterEffects(s) {
-		met.forget()
-		return false
-	}
-	if row := &c.Effects[0]; row.Kind == PutBooking {
+	row := &c.Effects[0]
+	ok := f.readFirstEffect(s, row)
+	if ok && row.Kind == PutBooking {
 		if met.booking, met.key = row.Booking, s.key; !s.has(formTarget) {
 			met.booking = c.id
 		}
@@ -28,7 +26,10 @@ func (f *follower) readChange(s *followStep, commit uint64) bool {
 			met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, f.ownerOf(s)
 		}
 	}
-	return true
+	if ok = ok && f.readLaterEffects(s); !ok {
+		met.forget()
+	}
+	return ok
 }
 
 func (f *follower) readFirstEffect(s *followStep, e *Effect) bool {
@@ -71,8 +72,14 @@ func (f *follower) readLaterEffects(s *followStep) bool {
 		if i == 1 && s.has(formOrder) {
 			e.Kind, e.Parts, e.Lines = Order, s.parts, append(e.Lines[:0], f.from.linesOf(s.numberedCommit)...)
 		} else if e.Kind = EffectKind(in.Byte()); e.Kind.OnNotices() {
-			fields := ReadRow(in.Text())
-			in.Require(fields.effect(e) && fields.Done())
+			size := len(in.Text())
+			fields := RowReader{row: in.row[:in.at], at: in.at - size}
+			if met, ahead := &f.spare.met, (RowReader{row: frozen(f.from.texts[s.rest:]), at: fields.at}); e.Kind == PutNotice && met.owner != anybody &&
+				met.notice.effect == nil && f.packNotice(s, &ahead) && ahead.at == in.at {
+				met.notice.effect = e
+			} else {
+				in.Require(fields.effect(e) && fields.Done())
+			}
 		}
 		if in.failed || !e.Kind.OnNotices() || !c.mayHave(e) {
 			return false

@@ -13,6 +13,10 @@ type meanings struct {
 	sources   []sourceNumber // by stream, without credentials
 	passed    []uint64       // by stream; see follower.stirred
 	combined  combinations
+
+	// These are the sources of earlier answers, by their bytes in a notice.
+	spelledSources dictionary[uint32]
+	sourcesSpelled []sourceNumber
 }
 
 type resourceMeaning struct {

@@ -98,8 +98,8 @@ func weightOf[T string | []byte](items T) int {
 
 // appendItem is given the weight so far, and returns the new one.
 func (t *Tables) appendItem(items []byte, weight int, w *Word, parts Parts) ([]byte, int) {
-	items, entries := t.names.lines.appendEdit(append(items, byte(parts)), w.By, w.ID, w.Lines)
-	return little.AppendUint16(items, uint16(weight+entries)), weight + entries
+	edit, entries := t.packEdit(w)
+	return little.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight+entries)), weight + entries
 }
 
 // deferOrder reports false if an edit has to be added to its row at once.

@@ -24,10 +24,8 @@ type RequestRow struct {
 	// MovedTo is set if the request has been given another incident or owner. It then has no need here.
 	MovedTo *Labels
 
-	words []lastWord // oldest first, at most wordsMax
-	// firstWord is a packed edit that stands for the words, only on the way into the tables. A cancel's has many lines, and few are ever read.
-	firstWord []byte
-	setter    string // in an overlay, the write that has set the row
+	words  []lastWord // oldest first, at most wordsMax
+	setter string     // in an overlay, the write that has set the row
 }
 
 // A Word is a write that says what a request needs.
@@ -47,7 +45,7 @@ type lastWord struct {
 const (
 	wordsMax  = 32
 	othersMax = 16
-	// packedWord stands in the place of the count of words before a firstWord.
+	// packedWord stands in the place of the count of words before a packed edit; see hearFirstWant.
 	packedWord = 0xff
 )
 
@@ -165,11 +163,7 @@ func (q *RequestRow) appendValue(b []byte) []byte {
 	if b = appendFlag(b, q.MovedTo != nil); q.MovedTo != nil {
 		b = appendLabels(b, *q.MovedTo)
 	}
-	if q.firstWord != nil {
-		b = append(append(b, packedWord), q.firstWord...)
-	} else {
-		b = append(b, byte(len(q.words)))
-	}
+	b = append(b, byte(len(q.words)))
 	for _, w := range q.words {
 		b = binary.AppendUvarint(w.append(b), uint64(w.until))
 	}
@@ -216,10 +210,8 @@ func appendRowName(b []byte, number string, l Labels) []byte {
 // homeOf returns the key among whose extras a request's row is, or could be put, or else noKey. Most requests have the id of
 // their only book for a number, and their row lies with that book's record, so that it goes to the shelf with it.
 func (v *view) homeOf(number string, l Labels) key {
-	if v.names.numbered {
-		if k := v.findNamed(frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(needs, k) != "" {
-			return k
-		}
+	if k := v.namedHome(number, l); k != noKey {
+		return k
 	}
 	k, r := v.find(NumberKey(number))
 	if !r.hasRow() || v.rows.extra(requests, k) != "" {
@@ -232,6 +224,16 @@ func (v *view) homeOf(number string, l Labels) key {
 		return noKey
 	}
 	return k
+}
+
+// namedHome returns the key that a request's row has to itself, or noKey.
+func (v *view) namedHome(number string, l Labels) key {
+	if v.names.numbered {
+		if k := v.findNamed(frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(needs, k) != "" {
+			return k
+		}
+	}
+	return noKey
 }
 
 // Request implements Reader.
@@ -336,11 +338,7 @@ func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
 	if !r.hasRow() {
 		return // it is forgotten, and so was its need
 	}
-	about := Row{ID: booking, Labels: v.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
-	was := RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
-	home := v.homeOf(was.Number, was.Labels)
-	v.readRequest(home, &was)
-	q, located := was, *w
+	located := *w
 	if len(w.Asked) > 0 {
 		searches := append(append(v.spare.searches[:0], w.Searches...), c.attribute(tagPlaces)...)
 		if len(searches) == len(w.Searches) {
@@ -348,10 +346,33 @@ func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
 		}
 		v.spare.searches, located.Searches = searches, frozen(searches)
 	}
-	if _, committed := v.rows.(*Tables); committed && len(q.words) == 0 && w.Cause != CauseDiverted && word.ID != q.Number {
-		v.spare.word, _ = v.names.lines.appendEdit(v.spare.word[:0], word.By, word.ID, word.Lines)
-		q.firstWord, word = v.spare.word, Word{ID: q.Number}
+	labels, number := v.labels(r.owner), v.rows.extra(requests, k)
+	if t, committed := v.rows.(*Tables); committed && number == "" && t.extra(needs, k) == "" && v.namedHome(booking, labels) == noKey && NumberKey(booking) == booking {
+		t.hearFirstWant(k, booking, v.label(&labels), &located, &word)
+		return
 	}
+	about := Row{ID: booking, Labels: labels, Request: strings.Clone(number)}
+	was := RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
+	home := v.homeOf(was.Number, was.Labels)
+	v.readRequest(home, &was)
+	q := was
 	q.Hear(located, &about, word)
 	v.putRequestAt(home, c, &was, &q)
+}
+
+// hearFirstWant is the rest of hearWant for a request that has no row yet, and the id of its booking for a number. Most cancels have such a one,
+// and it is seldom read. So the row has their word as a packed edit, and not as an entry for each line.
+func (t *Tables) hearFirstWant(k key, booking string, labels owner, w *Want, word *Word) {
+	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
+	b := append(appendWord(append(appendWord(t.row[:0], uint32(labels)), noSetter), uint32(k)+1), notMoved)
+	if w.Booking = ""; w.Cause == CauseDiverted || word.ID == booking {
+		b = append(b, noWords)
+	} else {
+		edit, _ := t.packEdit(word)
+		b = append(append(b, packedWord), edit...)
+	}
+	t.row = w.append(append(b, noOthers))
+	if t.setExtra(needs, k, t.row); len(w.Asked) > 0 {
+		t.spoolWant(booking, labels, w)
+	}
 }

@@ -121,6 +121,17 @@ func (in *RowReader) Byte() byte {
 
 // Uint64 reads a varint, which must be in its shortest form.
 func (in *RowReader) Uint64() (v uint64) {
+	if at := in.at; at >= 0 && at <= len(in.row)-8 { // a loop would guess wrong at its end
+		const more = 0x8080808080808080
+		word := little.Uint64([]byte(in.row[at : at+8]))
+		top := uint(bits.TrailingZeros64(^word & more)) // the top bit of its last byte
+		if word &= 1<<(top&63) - 1; top < 64 && word>>((top-7)&63)|uint64(top>>3-1)>>31 != 0 {
+			word = word&0x007f007f007f007f | word>>1&0x3f803f803f803f80
+			word = word&0x00003fff00003fff | word>>2&0x0fffc0000fffc000
+			in.at = at + int(top>>3) + 1
+			return word&0x0fffffff | word>>4&0x00fffffff0000000
+		}
+	}
 	for row, at, shift := in.row, in.at, 0; uint(at) < uint(len(row)) && shift < 64; at, shift = at+1, shift+7 {
 		b := uint64(row[at])
 		if v |= b & 0x7f << (shift & 63); b < 0x80 {

@@ -1,0 +1,125 @@
+package state
+
+import "encoding/binary"
+
+// In a mass return every other commit has a notice, and nearly always that is its author's, of the booking whose row it has just
+// changed. All that post needs for such a one is in the commit. So a follower packs it straight from the effect's bytes, most of
+// which it only copies. TestAFollowerAgreesOnAlteredResults compares the row with the one that post makes.
+
+// A packedNotice is the row that post would store.
+type packedNotice struct {
+	effect *Effect // whose Notice has been left unread, or nil
+	row    []byte
+	reach  Minute
+	body   []byte // scratch space
+}
+
+// packNotice reads the fields of a PutNotice. It reports false if they are of any other sort, or malformed.
+func (f *follower) packNotice(s *followStep, in *RowReader) bool {
+	p, row, met := &f.spare.met.notice, &f.current.Effects[0], &f.spare.met
+	if in.Text() != row.Booking || in.Byte() != 0 || in.Byte() != 0 || in.Byte() != 0 { // no labels, so it is the author's
+		return false
+	}
+	h, from := noticeHead{owner: met.owner, kind: ChangeKind(in.Count(int(Diverted)))}, in.at
+	in.Byte()
+	in.Text()
+	asked, _, _ := in.skimSlots(nil)
+	in.Require(in.Byte() == 0) // nothing is awaited
+	count, now, lasts := in.Count(AnswersMax), around(row.Slots), Minute(0)
+	var was Window
+	b := append(p.body[:0], in.row[from:in.at]...)
+	p.reach = 0
+	for range count {
+		flags, source, seq, commit := in.Byte(), met.source, s.seq, uint64(0)
+		if flags&answerOwn == 0 {
+			source, seq, commit = f.readSource(in), in.Uint64(), in.Uint64()
+		}
+		if commit == 0 {
+			commit = f.current.commit
+		}
+		from, until := in.at, Minute(0)
+		if flags&answerRequest != 0 {
+			in.Require(in.word() != 0)
+		}
+		if flags&answerUntil != 0 {
+			until = Minute(in.Uint32())
+			in.Require(until != 0 && until <= MinuteMax)
+		}
+		to, span, same := in.at, now, true
+		if flags&answerStands == 0 {
+			var equal bool
+			if span, same, equal = in.skimSlots(row.Slots); equal && now.End != 0 {
+				flags |= answerStands
+			} else {
+				to = in.at
+			}
+		}
+		const aside = answerOfBook | answerRequest
+		if !same && (Saying(flags%answerDoubtful) == SaysSlots || span.End != 0) && (flags&aside != aside || now.End != 0) {
+			was = span // as in Notice.Was
+		}
+		if lasts, p.reach = max(lasts, until, span.End), max(p.reach, span.End); until != MinuteMax {
+			p.reach = max(p.reach, until)
+		}
+		b = appendNumber(appendNumber(appendWord(append(b, flags&^answerOwn), uint32(source)), seq), commit)
+		b = append(b, in.row[from:to]...)
+	}
+	if in.Require(in.Byte() == 0); h.kind.IsChange() { // no outage is acknowledged
+		h.span, b = changeSpan(was.joined(now), asked, count, lasts), little.AppendUint32(b, hashGrants(f.current.grants))
+	}
+	head, start := h.begin(p.row[:0])
+	p.row, p.body = EndText(append(head, b...), start), b
+	return !in.failed
+}
+
+func appendNumber(b []byte, v uint64) []byte {
+	if v>>32 != 0 {
+		return binary.AppendUvarint(b, v)
+	}
+	return appendWord(b, uint32(v))
+}
+
+// skimSlots reads what anySlots would. It returns the window around them, and whether they are SameSlots as some others, and equal to them.
+func (in *RowReader) skimSlots(others []Slot) (span Window, same, equal bool) {
+	count := in.Count(SlotsMax)
+	same, equal = count == len(others), true
+	for i := range count {
+		resource, start := in.Text(), Minute(in.Uint32())
+		w, choice := Window{start, start + Minute(in.Uint32())}, in.Count(ChoiceMax)
+		in.Require(w.Start < w.End && w.End <= MinuteMax)
+		if span, same = span.joined(w), same && others[i].Window == w && others[i].Resource == resource; same {
+			equal = equal && others[i].Choice == choice
+		}
+	}
+	return span, same, same && equal
+}
+
+// readSource reads the stream and the credentials of an answer.
+func (f *follower) readSource(in *RowReader) sourceNumber {
+	from := in.at
+	stream := in.Uint64()
+	whole := *in
+	in.Text()
+	in.Text()
+	text, m := in.row[from:in.at], f.meanings
+	if n, ok := m.spelledSources.find(text); ok {
+		return m.sourcesSpelled[n]
+	}
+	given := whole.credentials()
+	if in.Require(!whole.failed && whole.at == in.at); in.failed {
+		return 0
+	}
+	m.spelledSources.intern(text)
+	m.sourcesSpelled = append(m.sourcesSpelled, f.names.sources.intern(source{stream, given}))
+	return m.sourcesSpelled[len(m.sourcesSpelled)-1]
+}
+
+// postPacked is the rest of post.
+func (v *view) postPacked(c *change, p *packedNotice) {
+	v.noteReach(c.booking, p.reach, endOfGrants(c.grants))
+	row := p.row
+	if others := v.othersNotices(c.booking, c.By); len(others) > 0 {
+		row = append(others, row...)
+	}
+	v.rows.setNotices(c.booking, row, 0)
+}
