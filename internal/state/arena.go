@@ -39,7 +39,7 @@ const (
 
 type slab [slabBytes]byte
 
-func grainsFor(size int) int { return (size + grainBytes - 1) / grainBytes }
+func grainsFor(size int) int { return int(uint(size+grainBytes-1) / grainBytes) }
 
 func (a *arena) fork() arena {
 	for n := range a.states {
@@ -62,17 +62,27 @@ func (a *arena) read(at address) []byte {
 
 // write is read for memory that is about to change.
 func (a *arena) write(at address) []byte {
-	if n := at / slabGrains; !a.states[n].owned {
-		a.slabs[n], a.states[n].owned = (*slab)(slices.Clone(a.slabs[n][:])), true
+	return unsafe.Slice((*byte)(a.writable(at)), slabBytes-at%slabGrains*grainBytes)
+}
+
+// writable is the same for pointer.
+func (a *arena) writable(at address) unsafe.Pointer {
+	if !a.states[at/slabGrains].owned {
+		a.own(at / slabGrains)
 	}
-	return a.read(at)
+	return a.pointer(at)
+}
+
+//go:noinline
+func (a *arena) own(n address) {
+	a.slabs[n], a.states[n].owned = (*slab)(slices.Clone(a.slabs[n][:])), true
 }
 
 // take returns a block of at most blockBytesMax, whose contents may be anything.
 func (a *arena) take(size int) address {
 	grains := grainsFor(size)
 	if at := a.free[grains]; at != 0 {
-		a.free[grains], a.spare = address(little.Uint32(a.read(at))), a.spare-grains
+		a.free[grains], a.spare = address(little.Uint32((*[4]byte)(a.pointer(at))[:])), a.spare-grains
 		if next := a.free[grains]; next != 0 {
 			prefetch(new(uintptr(a.pointer(next))), 1)
 		}
@@ -103,7 +113,7 @@ func (a *arena) grow() {
 
 func (a *arena) giveBack(at address, size int) {
 	if grains := grainsFor(size); grains > 0 && !a.states[at/slabGrains].retired {
-		little.PutUint32(a.write(at), uint32(a.free[grains]))
+		little.PutUint32((*[4]byte)(a.writable(at))[:], uint32(a.free[grains]))
 		a.free[grains], a.spare = at, a.spare+grains
 	}
 }

@@ -77,9 +77,13 @@ func (f *claimFormat) fits(h claim) bool {
 		(uint64(h.booking)>>(f.lengthShift&63) == 0 || f.extraWords > 0)
 }
 
+func (f *claimFormat) window(word uint64) Window {
+	end := f.base + Minute(word>>(f.endShift&63))
+	return Window{end - Minute(word&(1<<(f.endShift&63)-1)>>(f.lengthShift&63)), end}
+}
+
 func (f *claimFormat) read(words []uint64) claim {
-	end, low := f.base+Minute(words[0]>>(f.endShift&63)), words[0]&(1<<(f.endShift&63)-1)
-	h := claim{Window{end - Minute(low>>(f.lengthShift&63)), end}, key(low & (1<<(f.lengthShift&63) - 1))}
+	h := claim{f.window(words[0]), key(words[0] & (1<<(f.lengthShift&63) - 1))}
 	if f.extraWords > 0 {
 		h.booking = key(words[1])
 	}
@@ -194,21 +198,45 @@ func (c *calendar) addIfFree(h claim) bool {
 	if c.own(); !c.fits(h) {
 		c.layOutFor(h)
 	}
-	n, at := c.seek(h.End - 1)
-	l, size := c.leaves[n].leaf, c.words()
-	if at%leafWords == 0 || l[at] == vacant { // a neighbour may be in another leaf
-		if c.claimant(h.Window, noKey) != noKey {
-			return false
-		}
-	} else if c.read(l[at:]).Start < h.End || c.read(l[at-size:]).End > h.Start {
+	if c.fill(c.gapFor(h.Window), h) {
+		return true
+	} else if c.claimant(h.Window, noKey) != noKey {
 		return false
 	}
-	if l[leafWords-1] != vacant {
+	n, at := c.seek(h.End - 1)
+	if c.leaves[n].leaf[leafWords-1] != vacant {
 		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
-		l = c.leaves[n].leaf
 	}
-	copy(l[at+size:], l[at:])
+	return c.fill(n*leafWords+at, h)
+}
+
+// gapFor returns the place, among the words of all leaves, at which a window that is free would go. It returns -1 if that is not
+// free, or if a neighbour in another leaf might overlap it.
+func (c *calendar) gapFor(w Window) int {
+	if len(c.leaves) == 0 {
+		return -1
+	}
+	n, at := c.seek(w.End - 1)
+	l := c.leaves[n].leaf
+	if at == leafWords || at == 0 && n > 0 || at > 0 && c.window(l[(at-c.words())%leafWords]).End > w.Start {
+		return -1
+	} else if next := l[at%leafWords]; next == vacant && n < len(c.leaves)-1 || next != vacant && c.window(next).Start < w.End {
+		return -1
+	}
+	return n*leafWords + at
+}
+
+// fill puts a claim into its gap. It reports false if there is none, or if the calendar has to be prepared for it.
+func (c *calendar) fill(gap int, h claim) bool {
+	if gap < 0 || !c.owned || !c.fits(h) {
+		return false
+	}
+	l, at := c.leaves[gap/leafWords].leaf, uint(gap)%leafWords
+	if l[leafWords-1] != vacant {
+		return false
+	}
+	copy(l[at+uint(c.words()):], l[at:])
 	c.write(l[at:], h)
 	return true
 }

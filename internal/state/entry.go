@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/bits"
 	"strings"
+	"unsafe"
 )
 
 // An entry is all that the ledger has of one key: its record, and the parts that only some keys have.
@@ -71,8 +72,9 @@ func (l *ledger) newAnnex(r *record, spill bool, parts uint32, size int) (at add
 		size += spilledBytes
 	}
 	at = l.arena.take(size)
-	room = little.AppendUint64(l.arena.write(at)[:0:size], uint64(r.version)<<32|uint64(r.order))
-	if room = little.AppendUint32(little.AppendUint32(room, r.seq), uint32(r.source)<<partKinds|parts); spill {
+	room = unsafe.Slice((*byte)(l.arena.writable(at)), size)[:annexHeadBytes]
+	little.PutUint64(room, uint64(r.version)<<32|uint64(r.order))
+	if little.PutUint64(room[8:], uint64(uint32(r.source)<<partKinds|parts)<<32|uint64(r.seq)); spill {
 		for _, v := range [...]uint32{uint32(r.start), r.bits, uint32(r.owner), uint32(r.source)} {
 			room = little.AppendUint32(room, v)
 		}
@@ -113,6 +115,10 @@ func (l *ledger) load(k key, e *entry) {
 
 // store takes an entry that was loaded for this key, or a new one for a key that has nothing. It uses the entry up.
 func (l *ledger) store(k key, e *entry) {
+	if e.has|e.apart == 0 && e.annex == 0 {
+		l.storeRecord(k, &e.record, 0, annexHeadBytes)
+		return
+	}
 	size := annexHeadBytes + bits.OnesCount32(e.has)
 	for left := e.has | e.apart; left != 0; left &= left - 1 {
 		kind := partKind(bits.TrailingZeros32(left))

@@ -32,6 +32,15 @@ func (q *fetcher) send() {
 	q.count = 0
 }
 
+// load does wait. Many reads in one short loop wait together, and the processor can't drop them as it does the prefetches of a long burst.
+// Every address must be of memory that Go has allocated.
+func (q *fetcher) load() {
+	if q.count > 0 {
+		loadEach(&q.addresses[0], int(min(q.count, fetchedMax)))
+	}
+	q.count = 0
+}
+
 // fetch adds the line of the cache that has the start of *p.
 func fetch[T any](q *fetcher, p *T) { q.line(unsafe.Pointer(p)) }
 

@@ -23,12 +23,15 @@ type member struct {
 	kindKey   string
 	vector    vector
 	tags      tagList
-	tentative bool   // put by a tentative write
-	putBy     string // the id of that put, if it is an overlay's
-	outage    outage // while it is out of service
+	likely    resourceNumber // spares fleet.put a lookup if it is right
+	tentative bool           // put by a tentative write
+	putBy     string         // the id of that put, if it is an overlay's
+	outage    outage         // while it is out of service
 	windows   []*ServiceWindow
 	holds     []holdRef
 }
+
+var noMember member
 
 // A fleet holds the resources. One never leaves it, except by undo.
 type fleet struct {
@@ -71,7 +74,10 @@ func (f *fleet) copy(from *fleet) {
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: old.tags, windows: old.windows, holds: old.holds}
+	if len(r.Tags) == 0 || !slices.Equal(r.Tags, old.Tags) {
+		m.tags = lists.intern(r.Tags)
+	}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage
@@ -110,10 +116,13 @@ func (f *fleet) rank(id string) (int, bool) {
 
 // put adds a resource and returns nil, or replaces one and returns what it was.
 func (f *fleet) put(m *member) (old *member) {
-	n, ok := f.numbers.find(m.ID)
-	if !ok {
-		f.add(m)
-		return nil
+	n := m.likely
+	if int(n) >= len(f.members) || f.members[n].ID != m.ID {
+		var ok bool
+		if n, ok = f.numbers.find(m.ID); !ok {
+			f.add(m)
+			return nil
+		}
 	}
 	if old = f.members[n]; old.InService && m.InService && old.kindKey == m.kindKey {
 		if extend(&f.hasLeft, len(f.members)); f.hasLeft[n] == 0 {
@@ -226,8 +235,9 @@ func (t *tagListTable) intern(tags []string) tagList {
 
 // putResource carries out the put of the write with an id.
 func (v *view) putResource(r *Resource, id, by string) {
-	old := &member{}
-	if n, ok := v.fleet.numbers.find(r.ID); ok {
+	old := &noMember
+	n, ok := v.findResource(r.ID)
+	if ok {
 		old = v.fleet.members[n]
 		v.reads.place(n)
 		v.sum -= old.sum
@@ -239,6 +249,6 @@ func (v *view) putResource(r *Resource, id, by string) {
 	if _, overlaid := v.rows.(*Overlay); overlaid {
 		m.putBy = strings.Clone(id) // or it would keep the whole message that brought the write
 	}
-	v.sum, m.tentative = v.sum+m.sum, v.tentative
+	v.sum, m.tentative, m.likely = v.sum+m.sum, v.tentative, n
 	v.rows.putMember(m)
 }

@@ -5,10 +5,19 @@ package state
 type metNames struct {
 	booking string // the id of its first effect's row
 	key     key
+	counted bool   // that id has a counter
 	labels  Labels // of that row
 	owner   owner  // for those, unless it is anybody
 	source  sourceNumber
 	notice  packedNotice
+
+	resource string // that it puts
+	number   resourceNumber
+
+	id      string // its own, if that has a counter
+	counter uint64
+	author  term
+	client  *clientMeaning
 
 	// The last edit that was packed, and of what.
 	edit    []byte
@@ -18,7 +27,7 @@ type metNames struct {
 }
 
 func (m *metNames) forget() {
-	m.booking, m.owner, m.source, m.notice.effect, m.editID = "", anybody, 0, nil, ""
+	m.booking, m.owner, m.source, m.notice.effect, m.editID, m.resource, m.id = "", anybody, 0, nil, "", "", ""
 }
 
 // intern is idTable.intern.
@@ -37,6 +46,29 @@ func (v *view) labels(o owner) Labels {
 	return v.names.owners.labels(o)
 }
 
+// isCounted may report false of any id.
+func (v *view) isCounted(id string) bool { return v.spare.met.counted && id == v.spare.met.booking }
+
+// findResource is fleet.numbers.find.
+func (v *view) findResource(id string) (resourceNumber, bool) {
+	if met := &v.spare.met; id == met.resource && id != "" {
+		return met.number, true
+	}
+	return v.fleet.numbers.find(id)
+}
+
+// hashClient is the function of that name. It needs the author of the commit at hand.
+func (v *view) hashClient(by, id string) (client uint32, counter uint64) {
+	met := &v.spare.met
+	if id != met.id || id == "" {
+		return hashClient(by, id)
+	} else if m := met.client; m.orderHash == 0 || m.author != met.author {
+		m.author = met.author
+		m.orderHash, _ = hashClient(by, id)
+	}
+	return met.client.orderHash, met.counter
+}
+
 // isNamed reports whether an owner is of a name.
 func (v *view) isNamed(o owner, name string) bool {
 	if met := &v.spare.met; o == met.owner && o != anybody {
@@ -49,7 +81,8 @@ func (v *view) isNamed(o owner, name string) bool {
 func (v *view) packEdit(w *Word) (edit []byte, entries int) {
 	m := &v.spare.met
 	if m.source == 0 || m.editID != w.ID || len(m.lines) != len(w.Lines) || len(m.lines) > 0 && &m.lines[0] != &w.Lines[0] {
-		m.edit, m.entries = v.names.lines.appendEdit(m.edit[:0], w.By, w.ID, w.Lines)
+		client, counter := v.hashClient(w.By, w.ID)
+		m.edit, m.entries = v.names.lines.appendEdit(m.edit[:0], client, counter, w.By, w.Lines)
 		if m.source != 0 {
 			m.editID, m.lines = w.ID, w.Lines
 		}

@@ -10,17 +10,19 @@ func (f *follower) readChange(s *followStep, commit uint64) bool {
 	if met.source = f.source(s); s.flags&resultGiven != 0 {
 		c.Given = f.names.sources.list[met.source].Credentials
 	}
-	c.clientNoted = s.has(formCounted) && f.meanings.clients[s.client].noted
 	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
 	if c.id, c.grants = frozen(f.ids), f.grants[s.firstSlot-f.firstSlot:][:s.slots]; cap(c.Effects) < int(s.effects) {
 		c.Effects = make([]Effect, s.effects)
 	}
-	c.Effects = c.Effects[:s.effects]
+	if c.Effects, c.clientNoted = c.Effects[:s.effects], false; s.has(formCounted) {
+		met.id, met.counter, met.author, met.client = c.id, s.counter, s.author, &f.meanings.clients[s.client]
+		c.clientNoted = met.client.noted
+	}
 	row := &c.Effects[0]
 	ok := f.readFirstEffect(s, row)
 	if ok && row.Kind == PutBooking {
-		if met.booking, met.key = row.Booking, s.key; !s.has(formTarget) {
-			met.booking = c.id
+		if met.booking, met.key, met.counted = row.Booking, s.key, s.has(formCountedTarget); !s.has(formTarget) {
+			met.booking, met.counted = c.id, s.has(formCounted)
 		}
 		if s.row&(rowRare|rowChanged) == rowChanged {
 			met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, f.ownerOf(s)
@@ -39,6 +41,7 @@ func (f *follower) readFirstEffect(s *followStep, e *Effect) bool {
 	}
 	if s.has(formPut) {
 		e.Kind, e.Resource.ID, c.booking = PutResource, g.text(resourceTerm, s.target), noKey
+		f.spare.met.resource, f.spare.met.number = e.Resource.ID, f.meanings.resources[s.target].number-1
 		in.resourceFields(&e.Resource)
 		return in.Done() && c.mayHave(e)
 	}

@@ -50,6 +50,8 @@ const (
 	// youngChunks is how many of the newest chunks shelve only in large batches. Most of their keys are
 	// used by the time that so many more have been handed out.
 	youngChunks = 128
+
+	deadMin = 16 // in a batch
 )
 
 func (l *ledger) fork() ledger {
@@ -145,7 +147,6 @@ func (l *ledger) grow() {
 // wantsShelving reports whether enough of a chunk is dead to pay for moving its rows.
 // The least is also what bounds the batches that a lookup may have to read.
 func (c *chunk) wantsShelving() bool {
-	const deadMin = 16
 	return c.dead >= max(deadMin, (chunkSize-c.shelved)/8)
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
 // The rows of a page lie in one block of the arena, after a head. From its lowest bit on, a row has
@@ -45,10 +46,11 @@ func (c *chunk) isWide(page int) bool { return c.wide>>(page&(pagesPerChunk-1))&
 func (p *ledgerPage) hasRow(k key) bool { return p.rows != 0 && p.shelved>>(k%pageSize)&1 == 0 }
 
 func rowsEnd(keys uint32, wide bool) int {
+	size := rowBytes
 	if wide {
-		return pageHeadBytes + bits.OnesCount32(keys)*wideRowBytes
+		size = wideRowBytes
 	}
-	return pageHeadBytes + bits.OnesCount32(keys)*rowBytes
+	return pageHeadBytes + bits.OnesCount32(keys)*size
 }
 
 func (p *ledgerPage) size(wide bool) int { return rowsEnd(^p.shelved, wide) }
@@ -58,12 +60,17 @@ func (p *ledgerPage) offset(k key, wide bool) int {
 }
 
 // row returns nil for a key that has none, as for noKey.
-func (l *ledger) row(k key) (row, head []byte) {
+func (l *ledger) row(k key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
 	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
-		head = l.arena.read(l.pages[n].rows)
-		row = head[l.pages[n].offset(k, l.chunks[k/chunkSize].isWide(n)):]
+		at := l.arena.pointer(l.pages[n].rows)
+		return (*[rowBytes]byte)(unsafe.Add(at, l.pages[n].offset(k, l.chunks[k/chunkSize].isWide(n)))), (*[pageHeadBytes]byte)(at)
 	}
-	return row, head
+	return nil, nil
+}
+
+// fourthWord needs a row of a wide page.
+func fourthWord(row *[rowBytes]byte) []byte {
+	return (*[wideRowBytes]byte)(unsafe.Pointer(row))[rowBytes:]
 }
 
 // keysWith returns those of a page that have rows, and just the wanted ones of some flags.
@@ -86,8 +93,8 @@ func fromBase(distance, base uint32) uint32 { return distance + base&uint32(-int
 // toBase gives a huge number for a value that is not above the base.
 func toBase(v, base uint32) uint64 { return (uint64(v-base-1) + 1) & uint64(-int64(v)>>63) }
 
-func (c *chunk) readFirstWord(row []byte, r *record) {
-	first := little.Uint64(row)
+func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
+	first := little.Uint64(row[:])
 	r.bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
 	r.owner, r.status = owner(field(first, ownerShift, ownerBits)), Status(field(first, rowFlagBits, statusBits))
 	r.start = Minute(fromBase(field(first, startShift, startBits), c.start))
@@ -96,10 +103,7 @@ func (c *chunk) readFirstWord(row []byte, r *record) {
 // read fills a zero record, unless that is shelved. It returns the address of any annex, a bit for each part in that, and where those begin.
 func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 	row, head := l.row(k)
-	if row == nil {
-		return 0, 0, 0
-	}
-	if [rowBytes]byte(row) == [rowBytes]byte{} { // as that of a new id is
+	if row == nil || little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0 { // as that of a new id is
 		return 0, 0, 0
 	}
 	c, third := &l.chunks[k/chunkSize], little.Uint32(row[8:])
@@ -112,12 +116,12 @@ func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 		third, r.version, at = uint32(short), uint32(short>>32), shortAnnexBytes
 	}
 	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / pageSize)) {
-		fourth := little.Uint32(row[rowBytes:])
+		fourth := little.Uint32(fourthWord(row))
 		r.source, r.order = sourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
 		r.seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
 	}
 	if r.seq != 0 {
-		r.source, r.seq = r.source^sourceNumber(little.Uint32(head)), r.seq+little.Uint32(head[4:])
+		r.source, r.seq = r.source^sourceNumber(little.Uint32(head[:])), r.seq+little.Uint32(head[4:])
 	}
 	r.order = fromBase(r.order, c.order)
 	return annex, 0, at
@@ -126,7 +130,19 @@ func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 // storeRecord writes a row, and an annex if the entry has parts, which then take so many bytes with its head, or needs one otherwise.
 // It returns the room there for the parts.
 func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []byte) {
-	p, c := l.makeRow(k, r)
+	n := int(k / pageSize)
+	if n >= len(l.pages) || !l.pages[n].hasRow(k) {
+		l.makeRow(k)
+	}
+	p, c := &l.pages[n], &l.chunks[k/chunkSize]
+	if c.order == 0 || c.start == 0 {
+		c.setBases(r)
+	}
+	if c.noteOrder(r); r.isDead() {
+		if c.dead++; c.dead >= deadMin || l.Eager {
+			l.noteDeath(int(k/chunkSize), r)
+		}
+	}
 	p.noticed = p.noticed&^(1<<(k%pageSize)) | parts>>noticeList&1<<(k%pageSize)
 	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
 	spill := start>>startBits != 0 || r.status >= spilled ||
@@ -136,11 +152,10 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 	} else {
 		first |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift | uint64(slot.choice)<<choiceShift | uint64(slot.resource)<<resourceShift
 	}
-	n, fits := int(k/pageSize), !spill && parts == 0
-	rows, wide := l.arena.write(p.rows), c.isWide(n)
+	fits, head, wide := !spill && parts == 0, l.arena.writable(p.rows), c.isWide(n)
 	var third, fourth uint32
 	if fits {
-		third, fourth, fits = laterWords(r, c, rows)
+		third, fourth, fits = laterWords(r, c, (*[pageHeadBytes]byte)(head)[:])
 	}
 	if !fits || r.version != 0 && fourth != 0 && !wide {
 		var at address
@@ -148,16 +163,16 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 		first, third = first|hasAnnex, uint32(at)
 	} else if r.version != 0 {
 		at := l.arena.take(shortAnnexBytes)
-		little.PutUint64(l.arena.write(at), uint64(r.version)<<32|uint64(third))
+		little.PutUint64((*[shortAnnexBytes]byte)(l.arena.writable(at))[:], uint64(r.version)<<32|uint64(third))
 		first, third = first|hasAnnex, uint32(at)|shortAnnex
 	} else if fourth != 0 && !wide {
 		l.moveRows(n, p.shelved, true)
-		rows, wide = l.arena.write(p.rows), true
+		head, wide = l.arena.writable(p.rows), true
 	}
-	row := rows[p.offset(k, wide):]
-	little.PutUint64(row, first)
+	row := (*[rowBytes]byte)(unsafe.Add(head, p.offset(k, wide)))
+	little.PutUint64(row[:], first)
 	if little.PutUint32(row[8:], third); wide {
-		little.PutUint32(row[rowBytes:], fourth)
+		little.PutUint32(fourthWord(row), fourth)
 	}
 	return room
 }
@@ -177,27 +192,22 @@ func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bo
 	return uint32(order)<<seqBits | seq%(1<<seqBits), source | uint32(order>>orderBits)<<sourceBits | seq>>seqBits<<(32-highSeqBits), fits
 }
 
-// makeRow comes before a record is written. A key that was shelved gets a row again.
-func (l *ledger) makeRow(k key, r *record) (*ledgerPage, *chunk) {
-	n, number := int(k/pageSize), int(k/chunkSize)
+// makeRow is for a key that has none. One that was shelved gets a row again.
+func (l *ledger) makeRow(k key) {
+	n := int(k / pageSize)
 	for n >= len(l.pages) {
 		l.grow()
 	}
-	p, c := &l.pages[n], &l.chunks[number]
-	if !p.hasRow(k) {
-		c.shelved -= uint16(p.shelved >> (k % pageSize) & 1)
-		l.moveRows(n, p.shelved&^(1<<(k%pageSize)), c.isWide(n))
+	p, c := &l.pages[n], &l.chunks[k/chunkSize]
+	c.shelved -= uint16(p.shelved >> (k % pageSize) & 1)
+	l.moveRows(n, p.shelved&^(1<<(k%pageSize)), c.isWide(n))
+}
+
+// noteDeath makes a chunk due if it now has enough dead records. A sweep finds those of a flood.
+func (l *ledger) noteDeath(number int, r *record) {
+	if c := &l.chunks[number]; !l.putOff && (c.wantsShelving() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0) {
+		l.due = append(l.due, number)
 	}
-	if c.order == 0 || c.start == 0 {
-		c.setBases(r)
-	}
-	if c.noteOrder(r); r.isDead() {
-		c.dead++
-		if c.wantsShelving() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0 {
-			l.due = append(l.due, number)
-		}
-	}
-	return p, c
 }
 
 // setBases makes them odd, since zero says that there is none yet. They may wrap around.

@@ -11,10 +11,13 @@ import (
 // there, or for the rare one with the same hash.
 type looseIDs struct {
 	groups []looseGroup // one for each pageSize ids, in order of arrival
-	index  []looseEntry // open addressing
-	total  uint32
-	text   []byte // the spellings of the group that is filling; its bytes never change
-	shelf  Shelf
+	// The index has its entries in the order of their hashes, each at its home or as soon after that as there is room.
+	// So a search for a new id ends long before the next vacancy, and growing is one pass in order.
+	index []looseEntry
+	homes int
+	total uint32
+	text  []byte // the spellings of the group that is filling; its bytes never change
+	shelf Shelf
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
 	tops [1024]uint64
@@ -145,7 +148,7 @@ const spellingRoom = 64
 // candidates yields the numbers of the ids whose spellings have a hash.
 func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
+		for i := l.home(hash); i < len(l.index) && l.index[i].hash-1 < hash; i++ {
 			if l.index[i].hash == hash && !yield(l.index[i].number) {
 				return
 			}
@@ -193,32 +196,42 @@ func (l *looseIDs) enter(spelling string, hash textHash) {
 		}
 	}
 	// The index is most of what a dead id costs, so it grows in small steps.
-	if int(l.total) >= len(l.index)/8*7 {
-		old := l.index
-		l.index = make([]looseEntry, len(old)+len(old)/8)
-		for _, e := range old {
-			if e.hash != 0 {
-				l.insert(e)
-			}
-		}
+	if int(l.total) >= l.homes/8*7 {
+		l.grow()
 	}
 	l.insert(looseEntry{hash, l.total})
 	l.total++
 }
 
+func (l *looseIDs) grow() {
+	const homesMin, overflow = 64, 64
+	old, next := l.index, 0
+	l.homes = max(l.homes+l.homes/8, homesMin)
+	l.index = make([]looseEntry, l.homes+overflow)
+	for _, e := range old {
+		if e.hash != 0 {
+			if next = max(next, l.home(e.hash)) + 1; next > len(l.index) {
+				l.index = append(l.index, e)
+			}
+			l.index[next-1] = e
+		}
+	}
+}
+
 func (l *looseIDs) insert(e looseEntry) {
-	i := l.home(e.hash)
-	for l.index[i].hash != 0 {
-		i = l.after(i)
+	at := l.home(e.hash)
+	for at < len(l.index) && l.index[at].hash-1 < e.hash {
+		at++
 	}
-	l.index[i] = e
+	end := at
+	for end < len(l.index) && l.index[end].hash != 0 {
+		end++
+	}
+	if end == len(l.index) {
+		l.index = append(withRoom(l.index), looseEntry{})
+	}
+	copy(l.index[at+1:end+1], l.index[at:end])
+	l.index[at] = e
 }
 
-func (l *looseIDs) home(hash textHash) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
-
-func (l *looseIDs) after(i int) int {
-	if i++; i == len(l.index) {
-		return 0
-	}
-	return i
-}
+func (l *looseIDs) home(hash textHash) int { return int(uint64(hash) * uint64(l.homes) >> 32) }

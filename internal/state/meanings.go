@@ -30,6 +30,9 @@ type clientMeaning struct {
 	number uint32 // plus one
 	hash   textHash
 
+	orderHash uint32 // see hashClient
+	author    term   // whose that is
+
 	noted bool // among the owners of CLIENTs
 }
 
@@ -45,7 +48,7 @@ func (m *meanings) fit(t *Tables, g *Glossary) {
 	extend(&m.clients, len(g.terms[clientTerm]))
 	extend(&m.sources, len(g.terms[streamTerm]))
 	extend(&m.passed, len(g.terms[streamTerm]))
-	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
+	if size := min(32<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
 		m.combined = make(combinations, size)
 	}
 }

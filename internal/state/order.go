@@ -155,7 +155,7 @@ func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 		return
 	}
 	edit := latest{parts: parts &^ ByPlan}
-	edit.client, edit.counter = hashClient(by, id)
+	edit.client, edit.counter = v.hashClient(by, id)
 	v.settleOrder(t)
 	v.addToOrder(t, v.inLines(edit, by, lines))
 }

@@ -45,8 +45,7 @@ func appendHashedLines(b []byte, by string, lines []Line) (_ []byte, count uint3
 
 // appendEdit packs an edit: the hash of its CLIENT, its counter, a count of lines, and then the one line or the place of several.
 // It also returns the most entries that the edit has.
-func (s *lineSets) appendEdit(b []byte, by, id string, lines []Line) (_ []byte, entries int) {
-	client, counter := hashClient(by, id)
+func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string, lines []Line) (_ []byte, entries int) {
 	b = append(binary.AppendUvarint(little.AppendUint32(b, client), counter), 0)
 	countAt, count := len(b)-1, uint32(0)
 	if len(lines) <= 1 {
@@ -106,7 +105,7 @@ func (t *Tables) appendItem(items []byte, weight int, w *Word, parts Parts) ([]b
 func (t *Tables) deferOrder(target Target, w *Word, parts Parts) bool {
 	var weight int
 	if target.Table == ResourceTable {
-		n, ok := t.fleet.numbers.find(target.ID)
+		n, ok := t.findResource(target.ID)
 		if !ok {
 			return false
 		}

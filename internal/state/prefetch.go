@@ -51,12 +51,12 @@ func (f *follower) prepare(from int) {
 	for _, s := range f.places {
 		f.calendars[s.resource].fetchBounds(&f.ahead)
 	}
-	f.ahead.send()
+	f.ahead.load()
 	for _, s := range f.places {
 		c := &f.calendars[s.resource]
 		c.hint = c.fetchLeaf(&f.ahead, s.start)
 	}
-	f.ahead.send()
+	f.ahead.load()
 }
 
 func (f *follower) sortSteps(commits []numberedCommit) {
@@ -99,7 +99,7 @@ func (f *follower) fetchNames() {
 			ids.fetchPageOf(q, n-1, s.targetCounter, true)
 		}
 	}
-	q.send()
+	q.load()
 }
 
 func (f *follower) fetchPages() {
@@ -116,7 +116,7 @@ func (f *follower) fetchPages() {
 			f.ledger.fetchPage(q, ids.loose.groups[n/pageSize].first)
 		}
 	}
-	q.send()
+	q.load()
 }
 
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
@@ -146,7 +146,7 @@ func (f *follower) findKeys() {
 	for i := range f.steps[:f.to-f.batch.from] {
 		f.ledger.fetchRow(q, f.steps[i].own)
 	}
-	q.send()
+	q.load()
 }
 
 // findSlots goes on from the edited bookings' rows to the first slots that they will release.
@@ -168,7 +168,7 @@ func (f *follower) findSlots() {
 	for _, s := range b.places {
 		f.fetchResource(q, s.resource)
 	}
-	q.send()
+	q.load()
 }
 
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.
@@ -188,7 +188,9 @@ func (f *follower) fetchPuts() {
 		s := f.step(i)
 		var n resourceNumber
 		if n, s.usual = f.resource(s.target); s.usual {
-			fetchAll(&f.ahead, f.fleet.members[n])
+			m := f.fleet.members[n]
+			fetchAll(&f.ahead, m)
+			fetchText(&f.ahead, m.Kind)
 			if int(n) < len(f.deferred) && len(f.deferred[n]) > 0 {
 				fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
 			}
@@ -238,8 +240,10 @@ func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
 }
 
 func (l *looseIDs) fetchEntry(q *fetcher, hash textHash) {
+	const entriesEach = lineBytes / int(unsafe.Sizeof(looseEntry{}))
 	home := l.home(hash)
-	q.lines(unsafe.Pointer(&l.index[home]), 2*lineBytes) // it is so full that the next vacancy is often far
+	fetch(q, &l.index[home])
+	fetch(q, &l.index[min(home+entriesEach, len(l.index)-1)])
 }
 
 func (t *idTable) fetchClient(q *fetcher, l *idLookup) {
@@ -281,10 +285,9 @@ func (l *ledger) fetchPage(q *fetcher, k key) {
 }
 
 func (l *ledger) fetchRow(q *fetcher, k key) {
-	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
-		p := &l.pages[n]
-		q.line(l.arena.pointer(p.rows))
-		q.line(l.arena.pointer(p.rows + address(p.offset(k, l.chunks[k/chunkSize].isWide(n))/grainBytes)))
+	if row, head := l.row(k); row != nil {
+		fetch(q, head)
+		q.line(unsafe.Add(unsafe.Pointer(row), rowBytes-1))
 	}
 }
 
@@ -293,10 +296,17 @@ func (l *ledger) fetchAnnex(q *fetcher, k key) (slotRef, bool) {
 	var r record
 	if row, _ := l.row(k); row != nil {
 		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
-			q.lines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes)
+			l.fetchAnnexOf(q, row)
 		}
 	}
 	return r.firstSlot(), r.is(active)
+}
+
+func (l *ledger) fetchAnnexOf(q *fetcher, row *[rowBytes]byte) {
+	const usualBytes = 56
+	annex := l.arena.read(address(little.Uint32(row[8:]) &^ shortAnnex))
+	fetch(q, &annex[0])
+	fetch(q, &annex[min(usualBytes, len(annex)-1)])
 }
 
 // fetchDead asks for what shelving a chunk will read.
@@ -304,17 +314,17 @@ func (l *ledger) fetchDead(q *fetcher, chunk int) {
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchRows(q, n)
 	}
-	q.send()
+	q.load()
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchAnnexes(q, n, l.keysWith(n, known|active|hasAnnex, known|hasAnnex)&^l.pages[n].noticed)
 	}
-	q.send()
+	q.load()
 }
 
 // fetchRows asks for the rows of a page, if there is such a page.
 func (l *ledger) fetchRows(q *fetcher, n int) {
 	if n >= 0 && l.pages[n].rows != 0 {
-		q.lines(l.arena.pointer(l.pages[n].rows), l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n)))
+		fetchText(q, frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
 	}
 }
 
@@ -322,23 +332,28 @@ func (l *ledger) fetchRows(q *fetcher, n int) {
 func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
 	for ; keys != 0; keys &= keys - 1 {
 		row, _ := l.row(key(n*pageSize + bits.TrailingZeros32(keys)))
-		q.lines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes/2)
+		l.fetchAnnexOf(q, row)
 	}
 }
 
+// fetchBounds is for a short list. A search of a long one touches few of its lines, and such a calendar is busy enough to be in the cache.
 func (c *calendar) fetchBounds(q *fetcher) {
-	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(branch{}))*len(c.leaves)))
+	if n := len(c.leaves); n > 0 {
+		first, size := unsafe.Pointer(unsafe.SliceData(c.leaves)), int(unsafe.Sizeof(branch{}))
+		for _, i := range [...]int{0, n / 3, n - 1 - n/3, n - 1} {
+			q.line(unsafe.Add(first, i*size))
+		}
+	}
 }
 
 // fetchLeaf returns the number of the leaf.
 func (c *calendar) fetchLeaf(q *fetcher, m Minute) (n uint32) {
 	if len(c.leaves) > 0 {
 		n = uint32(c.searchLeaves(m))
-		l := unsafe.Pointer(c.leaves[n].leaf)
-		q.line(l)
-		q.line(unsafe.Add(l, lineBytes))
-		q.line(unsafe.Add(l, 2*lineBytes))
-		q.line(unsafe.Add(l, 3*lineBytes))
+		l := c.leaves[n].leaf
+		for line := range unsafe.Sizeof(*l) / lineBytes {
+			q.line(unsafe.Add(unsafe.Pointer(l), line*lineBytes))
+		}
 	}
 	return n
 }

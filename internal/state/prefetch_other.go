@@ -3,3 +3,5 @@
 package state
 
 func prefetch(*uintptr, int) {}
+
+func loadEach(*uintptr, int) {}

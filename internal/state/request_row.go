@@ -347,7 +347,7 @@ func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
 		v.spare.searches, located.Searches = searches, frozen(searches)
 	}
 	labels, number := v.labels(r.owner), v.rows.extra(requests, k)
-	if t, committed := v.rows.(*Tables); committed && number == "" && t.extra(needs, k) == "" && v.namedHome(booking, labels) == noKey && NumberKey(booking) == booking {
+	if t, committed := v.rows.(*Tables); committed && number == "" && t.extra(needs, k) == "" && v.namedHome(booking, labels) == noKey && (v.isCounted(booking) || NumberKey(booking) == booking) {
 		t.hearFirstWant(k, booking, v.label(&labels), &located, &word)
 		return
 	}

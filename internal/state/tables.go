@@ -28,9 +28,16 @@ type Tables struct {
 
 	source snapshotSource // zero unless these are a snapshot
 	change change
+	gap    gap      // that claimant has last found, since the same slot is mostly claimed next
 	trial  *Overlay // nil until it is first needed
 
 	spelledOut uint64
+}
+
+type gap struct {
+	Window
+	resource resourceNumber
+	at       int // see calendar.gapFor
 }
 
 // New returns the state before the first write.
@@ -151,7 +158,12 @@ func (t *Tables) Revocations() Revocations { return t.revoked.Fork() }
 // Passed implements Reader.
 func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
 
-func (t *Tables) record(k key) record { return t.ledger.get(k) }
+func (t *Tables) record(k key) record {
+	if e := t.ledger.opened(k); e != nil { // this is get, less one call
+		return e.record
+	}
+	return t.ledger.stored(k)
+}
 
 func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
@@ -174,7 +186,11 @@ func (t *Tables) grantAt(s slotRef) grant {
 }
 
 func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
-	return t.calendars[n].claimant(w, self)
+	c := &t.calendars[n]
+	if t.gap = (gap{w, n, c.gapFor(w)}); t.gap.at >= 0 {
+		return noKey
+	}
+	return c.claimant(w, self)
 }
 
 func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim {
@@ -190,10 +206,15 @@ func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 	t.writes.booking(k, released, granted)
 	t.noteBooking(k, r.owner, released, granted)
 	for _, g := range released {
-		t.calendars[g.resource].remove(g.Start)
+		if t.calendars[g.resource].remove(g.Start); g.resource == t.gap.resource {
+			t.gap.at = -1
+		}
 	}
-	for _, g := range granted {
-		t.calendars[g.resource].add(claim{g.Window, k})
+	for _, g := range slices.Backward(granted) {
+		if c, h := &t.calendars[g.resource], (claim{g.Window, k}); t.gap.Window != g.Window || t.gap.resource != g.resource || !c.fill(t.gap.at, h) {
+			c.add(h)
+		}
+		t.gap.at = -1
 	}
 	e := t.ledger.edit(k)
 	e.record = r
