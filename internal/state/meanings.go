@@ -48,7 +48,7 @@ func (m *meanings) fit(t *Tables, g *Glossary) {
 	extend(&m.clients, len(g.terms[clientTerm]))
 	extend(&m.sources, len(g.terms[streamTerm]))
 	extend(&m.passed, len(g.terms[streamTerm]))
-	if size := min(32<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
+	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
 		m.combined = make(combinations, size)
 	}
 }

@@ -110,6 +110,9 @@ func (t *Tables) deferOrder(target Target, w *Word, parts Parts) bool {
 			return false
 		}
 		extend(&t.deferred, int(n)+1)
+		if t.deferred[n] == nil {
+			t.deferred[n] = make([]byte, 0, 32)
+		}
 		if t.deferred[n], weight = t.appendItem(t.deferred[n], weightOf(t.deferred[n]), w, parts); weight > deferredWeightMax {
 			t.settle(n)
 		}
