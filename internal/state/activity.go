@@ -107,25 +107,25 @@ func (t *Tables) noteChange(x *labelIndex, o owner) {
 	t.changedAt[n] = t.head + 1
 }
 
-// noteBooking is called before a booking gets a record and slots.
-func (t *Tables) noteBooking(k key, o owner, released, granted []grant) {
+// noteBooking is called before a booking gets an owner and slots in the place of others.
+func (t *Tables) noteBooking(k key, before, o owner, released, granted []grant) {
 	index := &t.names.owners.index
 	if index.noteBooking(k, o, granted); index.numbers != nil && len(granted) > 0 {
 		index.numbers.note(k, o)
 	}
 	if x := index.labels[byOwner]; x != nil {
 		if t.noteChange(x, o); len(released) > 0 {
-			t.noteChange(x, t.holder(k).owner)
+			t.noteChange(x, before)
 		}
 	}
 }
 
-// noteNotices is called before a key gets these notices.
-func (t *Tables) noteNotices(k key, notices string) {
+// noteNotices is called before a key gets some notices in the place of others.
+func (t *Tables) noteNotices(k key, before, notices string) {
 	index := &t.names.owners.index
 	index.noteNotices(k, notices)
 	if x := index.labels[byOwner]; x != nil {
-		for _, rows := range [...]string{t.ledger.part(k, noticeList), notices} {
+		for _, rows := range [...]string{before, notices} {
 			for h := range heads(rows) {
 				t.noteChange(x, h.owner)
 			}

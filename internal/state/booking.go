@@ -80,6 +80,8 @@ const (
 	rowNumbered
 )
 
+const statusFlags = rowChanged - 1
+
 func (e *Effect) rowFlags() byte {
 	return byte(e.Status) | flagIf(e.Changed, rowChanged) | flagIf(e.Known, rowKnown) |
 		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, rowRare) | flagIf(e.Request != "", rowNumbered)
@@ -232,17 +234,12 @@ func (v *view) setRow(c *change, e *Effect, r record) { v.replaceRow(c, e, r, v.
 
 // replaceRow is setRow, given the slots that the booking has.
 func (v *view) replaceRow(c *change, e *Effect, r record, had []grant) {
-	labels := v.spare.met.owner
-	if labels == anybody {
-		labels = v.names.owners.label(labelRow{Labels{or(e.Owner, c.By), e.Crew, e.Incident}, e.Maker, e.Noted})
-	}
+	labels := v.names.owners.label(labelRow{Labels{or(e.Owner, c.By), e.Crew, e.Incident}, e.Maker, e.Noted})
 	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
 		v.dropOrder(c.booking)
 	}
 	if e.Known {
-		if r.source, r.seq = v.spare.met.source, uint32(c.Seq); r.source == 0 {
-			r.source = v.names.sources.intern(source{c.Stream, c.Given})
-		}
+		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
 		v.dropNotice(c.booking, or(e.Owner, c.By))
 	}
 	v.rebook(c.booking, or(e.Booking, c.id), r, had, c.grants)

@@ -328,9 +328,10 @@ func (c *calendar) spread(words []uint64, from, to int) {
 
 // layOutFor changes to a format that can also take h.
 func (c *calendar) layOutFor(h claim) {
-	claims := slices.AppendSeq(make([]claim, 0, len(c.leaves)*leafWords+1), c.during(Window{End: MinuteMax}))
+	const few = 4 * leafWords // most calendars have, when they outgrow their format
+	claims := c.appendDuring(slices.Grow(make([]claim, 0, few), len(c.leaves)*leafWords+1), Window{End: MinuteMax}, math.MaxInt)
 	c.claimFormat = formatFor(append(claims, h))
-	words := make([]uint64, len(claims)*c.words())
+	words := resize(make([]uint64, 0, few), len(claims)*c.words())
 	for i, h := range claims {
 		c.write(words[i*c.words():], h)
 	}

@@ -20,15 +20,9 @@ func (v *view) noteEdits(c *change) {
 	if !committed {
 		return
 	}
-	if v.spare.met.booking != "" && (c.Attributes == "" || c.Effects[0].Booking != "") { // its first effect is its only row
-		if c.Effects[0].Booking != "" {
-			t.noteEdit(c.booking, c.commit)
-		}
-		return
-	}
 	note := func(id string) {
 		if id != "" {
-			t.noteEdit(t.intern(id), c.commit)
+			t.noteEdit(t.names.ids.intern(id), c.commit)
 		}
 	}
 	last := c.Booking()

@@ -235,9 +235,14 @@ func (t *tagListTable) intern(tags []string) tagList {
 
 // putResource carries out the put of the write with an id.
 func (v *view) putResource(r *Resource, id, by string) {
+	n, ok := v.fleet.numbers.find(r.ID)
+	v.putResourceAt(n, ok, r, id, by)
+}
+
+// putResourceAt is given the resource's number, if it has one.
+func (v *view) putResourceAt(n resourceNumber, has bool, r *Resource, id, by string) {
 	old := &noMember
-	n, ok := v.findResource(r.ID)
-	if ok {
+	if has {
 		old = v.fleet.members[n]
 		v.reads.place(n)
 		v.sum -= old.sum

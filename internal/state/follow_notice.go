@@ -8,34 +8,36 @@ import "encoding/binary"
 
 // A packedNotice is the row that post would store.
 type packedNotice struct {
-	effect *Effect // whose Notice has been left unread, or nil
-	row    []byte
-	reach  Minute
-	body   []byte // scratch space
+	row   []byte
+	reach Minute
+	body  []byte // scratch space
 }
 
-// packNotice reads the fields of a PutNotice. It reports false if they are of any other sort, or malformed.
-func (f *follower) packNotice(s *followStep, in *RowReader) bool {
-	p, row, met := &f.spare.met.notice, &f.current.Effects[0], &f.spare.met
-	if in.Text() != row.Booking || in.Byte() != 0 || in.Byte() != 0 || in.Byte() != 0 { // no labels, so it is the author's
-		return false
+// packNotice reads the fields of a PutNotice. It makes the reader fail if they are of any other sort.
+func (f *follower) packNotice(s *followStep, in *RowReader) {
+	const noLabels = "\x00\x00\x00" // so it is the author's
+	u, p := &f.usual, &f.usual.notice
+	in.Require(in.Text() == u.booking && in.take(uint64(len(noLabels))) == noLabels)
+	u.slots = u.slots[:0]
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		u.slots = append(u.slots, Slot{f.from.glossary.textAt(f.meanings.resources[slot.resource].span), slot.Window, int(slot.choice)})
 	}
-	h, from := noticeHead{owner: met.owner, kind: ChangeKind(in.Count(int(Diverted)))}, in.at
+	h, from := noticeHead{owner: u.labels, kind: ChangeKind(in.Count(int(Diverted)))}, in.at
 	in.Byte()
 	in.Text()
 	asked, _, _ := in.skimSlots(nil)
 	in.Require(in.Byte() == 0) // nothing is awaited
-	count, now, lasts := in.Count(AnswersMax), around(row.Slots), Minute(0)
+	count, now, lasts := in.Count(AnswersMax), around(u.slots), Minute(0)
 	var was Window
 	b := append(p.body[:0], in.row[from:in.at]...)
 	p.reach = 0
 	for range count {
-		flags, source, seq, commit := in.Byte(), met.source, s.seq, uint64(0)
+		flags, source, seq, commit := in.Byte(), u.source, s.seq, uint64(0)
 		if flags&answerOwn == 0 {
 			source, seq, commit = f.readSource(in), in.Uint64(), in.Uint64()
 		}
 		if commit == 0 {
-			commit = f.current.commit
+			commit = u.commit
 		}
 		from, until := in.at, Minute(0)
 		if flags&answerRequest != 0 {
@@ -48,7 +50,7 @@ func (f *follower) packNotice(s *followStep, in *RowReader) bool {
 		to, span, same := in.at, now, true
 		if flags&answerStands == 0 {
 			var equal bool
-			if span, same, equal = in.skimSlots(row.Slots); equal && now.End != 0 {
+			if span, same, equal = in.skimSlots(u.slots); equal && now.End != 0 {
 				flags |= answerStands
 			} else {
 				to = in.at
@@ -64,12 +66,11 @@ func (f *follower) packNotice(s *followStep, in *RowReader) bool {
 		b = appendNumber(appendNumber(appendWord(append(b, flags&^answerOwn), uint32(source)), seq), commit)
 		b = append(b, in.row[from:to]...)
 	}
-	if in.Require(in.Byte() == 0); h.kind.IsChange() { // no outage is acknowledged
-		h.span, b = changeSpan(was.joined(now), asked, count, lasts), little.AppendUint32(b, hashGrants(f.current.grants))
+	if in.Require(in.Byte() == 0 && h.kind != Early); h.kind.IsChange() { // no outage is acknowledged
+		h.span, b = changeSpan(was.joined(now), asked, count, lasts), little.AppendUint32(b, hashGrants(u.grants))
 	}
 	head, start := h.begin(p.row[:0])
 	p.row, p.body = EndText(append(head, b...), start), b
-	return !in.failed
 }
 
 func appendNumber(b []byte, v uint64) []byte {
@@ -112,14 +113,4 @@ func (f *follower) readSource(in *RowReader) sourceNumber {
 	m.spelledSources.intern(text)
 	m.sourcesSpelled = append(m.sourcesSpelled, f.names.sources.intern(source{stream, given}))
 	return m.sourcesSpelled[len(m.sourcesSpelled)-1]
-}
-
-// postPacked is the rest of post.
-func (v *view) postPacked(c *change, p *packedNotice) {
-	v.noteReach(c.booking, p.reach, endOfGrants(c.grants))
-	row := p.row
-	if others := v.othersNotices(c.booking, c.By); len(others) > 0 {
-		row = append(others, row...)
-	}
-	v.rows.setNotices(c.booking, row, 0)
 }

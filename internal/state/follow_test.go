@@ -21,21 +21,33 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	want := Effect{Kind: PutWant, Want: Want{Cause: CauseHeld, Asked: []Slot{slot}}}
 	refused := Result{Outcome: Rejected, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true, Request: "E-1"}, want}}
 	refused.SetPlaces("\x02\x04")
+	several := Effect{Kind: Order, Parts: 2, Lines: []Line{{8, 2}, {9, 0}, {7, 1}}}
+	lost := Effect{Kind: PutNotice, Notice: Notice{Booking: made, Kind: Lost, By: "bo", Asked: []Slot{free}, Answers: []Answer{
+		{Position: Position{7, 3}, Commit: 2, Request: 9, Until: 700, To: Credentials{Issued: 5}, Slots: []Slot{{"A", Window{10, 50}, 0}}},
+		{Own: true, Request: 8, Aside: true, Slots: []Slot{free}},
+	}}}
+	noted := edit(made, Slot{"A", Window{10, 50}, 0})
+	noted.Note = "n"
 	handedOver := edit(made, free)
 	handedOver.Owner, handedOver.Maker = "bo", "ana"
 	portray := func(s *Tables, err error) (all []any) {
 		s.settleOrder(Target{ResourceTable, "A"})
+		s.settleOrder(Target{BookingTable, made})
 		for _, id := range []string{made, "w:3", "resource/A"} {
 			row, _ := s.Row(id)
 			known, _ := s.Lookup(id)
 			k, r := s.find(id)
 			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r),
 				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id))
+			for h := range heads(s.notices(k)) {
+				all = append(all, h.kind, h.span, s.names.owners.labels(h.owner))
+			}
 		}
 		return append(all, fmt.Sprint(err), s.Sum(), s.Resources("", 9))
 	}
 	for _, result := range []string{
 		resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode(),
+		resultOf(edit(made), lost, several, Effect{Kind: PutWant}), resultOf(noted, lost, want), resultOf(put("A"), several),
 		resultOf(edit(made), order, Effect{Kind: PutWant}), refused.Encode(), resultOf(handedOver),
 	} {
 		for _, id := range []string{"w:3", made} {

@@ -219,9 +219,6 @@ func (v *view) isTracing() bool { return v.reads != nil && v.tracing.size() < fo
 
 // findKey returns the key of an id that is about to be read, or noKey.
 func (v *view) findKey(id string) key {
-	if met := &v.spare.met; id == met.booking && id != "" {
-		return met.key
-	}
 	k := v.names.ids.find(id)
 	if t := &v.tracing; k == noKey && id != "" && v.isTracing() && !slices.Contains(t.unknown, id) {
 		t.unknown = append(t.unknown, id)

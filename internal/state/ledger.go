@@ -204,7 +204,7 @@ func (l *ledger) moveSome() {
 }
 
 func (l *ledger) shelve(number int, ids *idTable) {
-	c, first, batch := &l.chunks[number], number*pagesPerChunk, l.scratch[:0]
+	c, first, batch := &l.chunks[number], number*pagesPerChunk, binary.AppendUvarint(l.scratch[:0], l.chunks[number].lastBatch)
 	l.fetchDead(new(fetcher), number)
 	var last shelved
 	var e entry
@@ -226,8 +226,8 @@ func (l *ledger) shelve(number int, ids *idTable) {
 			ids.dropShelved(n, moved.shelved)
 		}
 	}
-	if c.dead, l.scratch = 0, batch; len(batch) > 0 {
-		c.lastBatch = putBatch(l.Shelf, c.lastBatch, batch)
+	if c.dead, l.scratch = 0, batch; last != (shelved{}) {
+		c.lastBatch = l.Shelf.Put(batch) // as putBatch would
 	}
 }
 

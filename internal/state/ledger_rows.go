@@ -68,6 +68,14 @@ func (l *ledger) row(k key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
 	return nil, nil
 }
 
+// isBlank reports whether a key has nothing at all.
+func (l *ledger) isBlank(k key) bool {
+	if row, _ := l.row(k); row != nil {
+		return little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0
+	}
+	return !l.isShelved(k)
+}
+
 // fourthWord needs a row of a wide page.
 func fourthWord(row *[rowBytes]byte) []byte {
 	return (*[wideRowBytes]byte)(unsafe.Pointer(row))[rowBytes:]

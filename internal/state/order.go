@@ -151,11 +151,11 @@ func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 	if parts&ByPlan != 0 && !IsCounted(id) && strings.Contains(id, ".") {
 		id = id[:strings.LastIndexByte(id, '.')]
 	}
-	if tables, ok := v.rows.(*Tables); ok && tables.deferOrder(t, &Word{By: by, ID: id, Lines: lines}, parts&^ByPlan) {
+	if tables, ok := v.rows.(*Tables); ok && tables.deferOrder(t, by, id, parts&^ByPlan, lines) {
 		return
 	}
 	edit := latest{parts: parts &^ ByPlan}
-	edit.client, edit.counter = v.hashClient(by, id)
+	edit.client, edit.counter = hashClient(by, id)
 	v.settleOrder(t)
 	v.addToOrder(t, v.inLines(edit, by, lines))
 }
@@ -177,7 +177,7 @@ func (v *view) inLines(edit latest, by string, lines []Line) []latest {
 
 // addToOrder adds the entries of one edit to a row. The oldest go to its trees if it then has no room for them.
 func (v *view) addToOrder(t Target, edits []latest) {
-	k := v.intern(t.spelling())
+	k := v.names.ids.intern(t.spelling())
 	row := append(v.row[:0], v.rows.extra(orders, k)...)
 	for _, edit := range edits {
 		row = raise(row, edit)

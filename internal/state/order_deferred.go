@@ -20,6 +20,8 @@ const (
 
 	// These bound the pause for settling one row at about a millisecond, and what a further edit has to copy.
 	deferredWeightMax, deferredRowBytesMax = 600, 768
+
+	packedEditRoom = 32
 )
 
 // A lineSets keeps the hashed lines of edits that have several. A session's edits mostly repeat the same ones.
@@ -95,59 +97,85 @@ func weightOf[T string | []byte](items T) int {
 	return 0
 }
 
-// appendItem is given the weight so far, and returns the new one.
-func (t *Tables) appendItem(items []byte, weight int, w *Word, parts Parts) ([]byte, int) {
-	edit, entries := t.packEdit(w)
-	return little.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight+entries)), weight + entries
+// appendItem is given the weight after it.
+func appendItem(items []byte, parts Parts, edit []byte, weight int) []byte {
+	return little.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight))
 }
 
 // deferOrder reports false if an edit has to be added to its row at once.
-func (t *Tables) deferOrder(target Target, w *Word, parts Parts) bool {
-	var weight int
+func (t *Tables) deferOrder(target Target, by, id string, parts Parts, lines []Line) bool {
+	client, counter := hashClient(by, id)
+	edit, entries := t.names.lines.appendEdit(make([]byte, 0, packedEditRoom), client, counter, by, lines)
 	if target.Table == ResourceTable {
-		n, ok := t.findResource(target.ID)
-		if !ok {
-			return false
+		n, ok := t.fleet.numbers.find(target.ID)
+		if ok {
+			t.deferPut(n, parts, edit, entries)
 		}
-		extend(&t.deferred, int(n)+1)
-		if t.deferred[n] == nil {
-			t.deferred[n] = make([]byte, 0, 32)
-		}
-		if t.deferred[n], weight = t.appendItem(t.deferred[n], weightOf(t.deferred[n]), w, parts); weight > deferredWeightMax {
-			t.settle(n)
-		}
-		return true
-	}
-	// A lane can't settle a row. But one without parts is that of a cancel, which is seldom followed by anything.
-	if t.names.hasLanes && parts != 0 || target.Table != BookingTable {
+		return ok
+	} else if target.Table != BookingTable {
 		return false
 	}
-	k := t.intern(target.ID)
-	const shortBytes = 64
-	switch row := t.extra(orders, k); {
-	case isDeferred(row):
-		t.row, weight = append(t.row[:0], row...), weightOf(row)
-	case len(w.Lines) <= 1 && len(row) < shortBytes:
-		return false // its entry is no larger than an item
-	default:
-		t.row, weight = AppendText(append(t.row[:0], deferredMark...), row), countEntries(row)
+	k := t.names.ids.intern(target.ID)
+	row, ok := t.orderWith(t.row[:0], t.extra(orders, k), parts, edit, entries)
+	if ok {
+		t.row = row
+		t.setExtra(orders, k, row)
 	}
-	t.row, weight = t.appendItem(t.row, weight, w, parts)
-	if t.setExtra(orders, k, t.row); weight > deferredWeightMax || len(t.row) > deferredRowBytesMax {
-		t.settleBooking(k)
-	}
-	return true
+	return ok
 }
 
-// dropOrder is for a booking that takes no more edits. What has gone into its trees stays there.
-func (v *view) dropOrder(k key) {
-	row := v.rows.extra(orders, k)
-	if _, committed := v.rows.(*Tables); committed && isDeferred(row) && weightOf(row) > nodeMax {
-		v.row = little.AppendUint16(append(append(v.row[:0], row...), dropsOrder), uint16(weightOf(row)))
-		v.rows.setExtra(orders, k, v.row)
-	} else if row != "" {
-		v.rows.setExtra(orders, k, nil)
+func (t *Tables) deferPut(n resourceNumber, parts Parts, edit []byte, entries int) {
+	if extend(&t.deferred, int(n)+1); t.deferred[n] == nil {
+		t.deferred[n] = make([]byte, 0, 2*packedEditRoom)
 	}
+	weight := weightOf(t.deferred[n]) + entries
+	if t.deferred[n] = appendItem(t.deferred[n], parts, edit, weight); weight > deferredWeightMax {
+		t.settle(n)
+	}
+}
+
+// orderWith appends a booking's order as it is after a packed edit. It reports false if the order has to be settled first.
+func (t *Tables) orderWith(b []byte, row string, parts Parts, edit []byte, entries int) ([]byte, bool) {
+	const shortBytes = 64 // so few entries leave room for another
+	weight := entries
+	switch {
+	case !isDeferred(row) && entries == 1 && len(row) < shortBytes: // its entry is no larger than an item
+		in, b := ReadRow(frozen(edit)), append(b, row...)
+		for _, l := range t.names.lines.readEdit(make([]latest, 0, 1), &in, parts, 1) {
+			b = raise(b, l)
+		}
+		return b, true
+	case t.names.hasLanes && parts != 0: // A lane can't settle a row. But one without parts is a cancel's, which is seldom followed by anything.
+		return nil, false
+	case isDeferred(row):
+		b, weight = append(b, row...), weight+weightOf(row)
+	default:
+		b, weight = AppendText(append(b, deferredMark...), row), weight+countEntries(row)
+	}
+	return appendItem(b, parts, edit, weight), weight <= deferredWeightMax && len(b) <= deferredRowBytesMax
+}
+
+// dropOrder is for a booking that takes no more edits.
+func (v *view) dropOrder(k key) {
+	if row := v.rows.extra(orders, k); row != "" {
+		if v.row = v.row[:0]; v.isTables() {
+			v.row = appendDropped(v.row, row)
+		}
+		v.rows.setExtra(orders, k, v.row)
+	}
+}
+
+func (v *view) isTables() bool {
+	_, ok := v.rows.(*Tables)
+	return ok
+}
+
+// appendDropped appends what is left of such an order: the edits that have yet to put anything into its trees, where that will stay.
+func appendDropped(b []byte, row string) []byte {
+	if isDeferred(row) && weightOf(row) > nodeMax {
+		b = appendItem(append(b, row...), dropsOrder, nil, weightOf(row))
+	}
+	return b
 }
 
 // settleOrder comes before the order of a row is read.

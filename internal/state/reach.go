@@ -23,16 +23,20 @@ func (t *Tables) reach(k key, r record) Minute { return r.reach(t.extra(reaches,
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
 func (v *view) noteReach(k key, end, now Minute) {
-	t, ok := v.rows.(*Tables)
-	if !ok || end <= now || end <= t.reach(k, t.record(k)) {
-		return
+	if t, ok := v.rows.(*Tables); ok && end > now && end > t.reach(k, t.record(k)) {
+		t.ledger.raiseReach(t.ledger.edit(k), end, now)
+		t.ledger.done()
 	}
-	if e := t.ledger.edit(k); e.isDead() {
+}
+
+func (l *ledger) raiseReach(e *entry, end, now Minute) {
+	if end <= now || end <= e.reach(e.parts[reaches.part()]) {
+		return
+	} else if e.isDead() {
 		e.start = end
 	} else {
-		t.ledger.setReach(e, end)
+		l.setReach(e, end)
 	}
-	t.ledger.done()
 }
 
 func (l *ledger) setReach(e *entry, end Minute) {

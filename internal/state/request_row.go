@@ -45,7 +45,7 @@ type lastWord struct {
 const (
 	wordsMax  = 32
 	othersMax = 16
-	// packedWord stands in the place of the count of words before a packed edit; see hearFirstWant.
+	// packedWord stands in the place of the count of words before a packed edit; see appendFirstWant.
 	packedWord = 0xff
 )
 
@@ -220,7 +220,7 @@ func (v *view) homeOf(number string, l Labels) key {
 	if stored := v.rows.extra(needs, k); stored != "" {
 		r.owner = owner(new(ReadRow(stored)).Uint32())
 	}
-	if !v.labels(r.owner).SameRequester(l) {
+	if !v.names.owners.labels(r.owner).SameRequester(l) {
 		return noKey
 	}
 	return k
@@ -275,9 +275,9 @@ func (v *view) putRequestAt(k key, c *change, was, q *RequestRow) {
 	if k == noKey {
 		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
 	}
-	labels, booking := v.label(&q.Labels), uint64(0)
+	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
 	if q.Booking != "" {
-		booking = uint64(v.intern(q.Booking)) + 1
+		booking = uint64(v.names.ids.intern(q.Booking)) + 1
 	}
 	b := AppendText(binary.AppendUvarint(v.row[:0], uint64(labels)), value.setter)
 	v.row = value.appendValue(binary.AppendUvarint(b, booking))
@@ -333,46 +333,40 @@ func (q *RequestRow) Hear(w Want, about *Row, word Word) {
 
 // hearWant carries out a PutWant about a booking, which has its row by now.
 func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
-	k := v.intern(booking)
+	k := v.names.ids.intern(booking)
 	r := v.rows.record(k)
 	if !r.hasRow() {
 		return // it is forgotten, and so was its need
 	}
 	located := *w
-	if len(w.Asked) > 0 {
-		searches := append(append(v.spare.searches[:0], w.Searches...), c.attribute(tagPlaces)...)
-		if len(searches) == len(w.Searches) {
-			searches = appendPlaces(searches, w.Asked, v.placeOf)
-		}
-		v.spare.searches, located.Searches = searches, frozen(searches)
-	}
-	labels, number := v.labels(r.owner), v.rows.extra(requests, k)
-	if t, committed := v.rows.(*Tables); committed && number == "" && t.extra(needs, k) == "" && v.namedHome(booking, labels) == noKey && (v.isCounted(booking) || NumberKey(booking) == booking) {
-		t.hearFirstWant(k, booking, v.label(&labels), &located, &word)
-		return
-	}
-	about := Row{ID: booking, Labels: labels, Request: strings.Clone(number)}
+	v.locate(&located, c.Attributes)
+	about := Row{ID: booking, Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
 	was := RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
 	home := v.homeOf(was.Number, was.Labels)
 	v.readRequest(home, &was)
 	q := was
+	if len(q.words) == 0 {
+		q.words = v.spare.words[:0]
+	}
 	q.Hear(located, &about, word)
 	v.putRequestAt(home, c, &was, &q)
 }
 
-// hearFirstWant is the rest of hearWant for a request that has no row yet, and the id of its booking for a number. Most cancels have such a one,
-// and it is seldom read. So the row has their word as a packed edit, and not as an entry for each line.
-func (t *Tables) hearFirstWant(k key, booking string, labels owner, w *Want, word *Word) {
-	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
-	b := append(appendWord(append(appendWord(t.row[:0], uint32(labels)), noSetter), uint32(k)+1), notMoved)
-	if w.Booking = ""; w.Cause == CauseDiverted || word.ID == booking {
-		b = append(b, noWords)
-	} else {
-		edit, _ := t.packEdit(word)
-		b = append(append(b, packedWord), edit...)
+// locate adds the places to the want of a result with some attributes, in scratch space.
+func (v *view) locate(w *Want, attributes string) {
+	if len(w.Asked) > 0 {
+		searches := append(append(v.spare.searches[:0], w.Searches...), attributeIn(attributes, tagPlaces)...)
+		if len(searches) == len(w.Searches) {
+			searches = appendPlaces(searches, w.Asked, v.placeOf)
+		}
+		v.spare.searches, w.Searches = searches, frozen(searches)
 	}
-	t.row = w.append(append(b, noOthers))
-	if t.setExtra(needs, k, t.row); len(w.Asked) > 0 {
-		t.spoolWant(booking, labels, w)
-	}
+}
+
+// appendFirstWant appends what hearWant would store for a request that has no row yet, and the id of its booking for a number. Most cancels
+// have such a one, and it is seldom read. So the row has any word as a packed edit, and not as an entry for each line.
+func appendFirstWant(b []byte, booking key, labels owner, word []byte, w *Want) []byte {
+	const noSetter, notMoved, noOthers = 0, 0, 0
+	b = append(appendWord(append(appendWord(b, uint32(labels)), noSetter), uint32(booking)+1), notMoved, flagIf(len(word) > 0, packedWord))
+	return w.append(append(append(b, word...), noOthers))
 }

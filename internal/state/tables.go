@@ -31,7 +31,7 @@ type Tables struct {
 	gap    gap      // that claimant has last found, since the same slot is mostly claimed next
 	trial  *Overlay // nil until it is first needed
 
-	spelledOut uint64
+	spelledOut, shortCuts uint64
 }
 
 type gap struct {
@@ -168,14 +168,18 @@ func (t *Tables) record(k key) record {
 func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
 func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
+	if r.is(active | several) {
+		return t.appendHeld(slots, r, t.ledger.part(k, furtherSlots))
+	}
+	return t.appendHeld(slots, r, "")
+}
+
+func (t *Tables) appendHeld(slots []grant, r record, further string) []grant {
 	if !r.is(active) {
 		return slots
 	}
-	slots = append(slots, t.grantAt(r.firstSlot()))
-	if r.is(several) {
-		for further := t.ledger.part(k, furtherSlots); further != ""; further = further[furtherSlotBytes:] {
-			slots = append(slots, t.grantAt(furtherSlot(further)))
-		}
+	for slots = append(slots, t.grantAt(r.firstSlot())); further != ""; further = further[furtherSlotBytes:] {
+		slots = append(slots, t.grantAt(furtherSlot(further)))
 	}
 	return slots
 }
@@ -203,23 +207,28 @@ func (t *Tables) setRecord(k key, r record) {
 }
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+	t.moveClaims(t.ledger.edit(k), k, r, released, granted)
+	t.ledger.done()
+}
+
+// moveClaims is setBooking for an entry that has been loaded.
+func (t *Tables) moveClaims(e *entry, k key, r record, released, granted []grant) {
 	t.writes.booking(k, released, granted)
-	t.noteBooking(k, r.owner, released, granted)
+	t.noteBooking(k, e.owner, r.owner, released, granted)
 	for _, g := range released {
 		if t.calendars[g.resource].remove(g.Start); g.resource == t.gap.resource {
 			t.gap.at = -1
 		}
 	}
-	for _, g := range slices.Backward(granted) {
+	for i := len(granted) - 1; i >= 0; i-- {
+		g := granted[i]
 		if c, h := &t.calendars[g.resource], (claim{g.Window, k}); t.gap.Window != g.Window || t.gap.resource != g.resource || !c.fill(t.gap.at, h) {
 			c.add(h)
 		}
 		t.gap.at = -1
 	}
-	e := t.ledger.edit(k)
 	e.record = r
 	t.ledger.exchangeSlots(e, released, granted)
-	t.ledger.done()
 }
 
 func (t *Tables) putMember(m *member) {

@@ -45,7 +45,7 @@ func (v *view) tellingsOf(k key) func(yield func(uint32, string) bool) {
 }
 
 func (v *view) putTelling(c *change, e *Effect) {
-	k, owner := v.intern(e.Of), new(ReadRow(e.Note)).Uint32()
+	k, owner := v.names.ids.intern(e.Of), new(ReadRow(e.Note)).Uint32()
 	var rows []byte
 	for other, row := range v.tellingsOf(k) {
 		if other != owner {

@@ -92,16 +92,20 @@ type wantRow struct {
 func (v *view) spoolWant(booking string, labels owner, want *Want) {
 	switch rows := v.rows.(type) {
 	case *Tables:
-		b, start := BeginText(binary.AppendUvarint(binary.AppendUvarint(rows.wants.open, uint64(v.intern(booking))), uint64(labels)))
-		rows.wants.open = EndText(want.append(b), start)
-		rows.wants.endRow(rows.ledger.Shelving)
+		rows.spoolWantOf(v.names.ids.intern(booking), labels, want)
 	case *Overlay:
-		w := wantRow{v.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
+		w := wantRow{v.names.ids.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
 		before := len(rows.wants)
 		// Its request is named now, since a receipt may give the booking the row of a different book.
 		rows.wants = append(rows.wants, looseWant{w, wantSummary{request: v.requestOf(&w)}})
 		rows.onUndo(func() { rows.wants = rows.wants[:before] })
 	}
+}
+
+func (t *Tables) spoolWantOf(booking key, labels owner, want *Want) {
+	b, start := BeginText(binary.AppendUvarint(binary.AppendUvarint(t.wants.open, uint64(booking)), uint64(labels)))
+	t.wants.open = EndText(want.append(b), start)
+	t.wants.endRow(t.ledger.Shelving)
 }
 
 // wantRows yields the rows of a batch.

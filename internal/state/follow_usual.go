@@ -1,0 +1,231 @@
+package state
+
+// Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
+// For those a follower goes from numbers straight to the booking's entry, which takes half the instructions that view.apply does.
+// journal/applying-in-half-the-time.md has the figures.
+//
+// This is a second statement of what view.apply, putBooking and replaceRow do for such a commit, and whoever changes those must look here.
+// It gives up, with nothing changed, at anything else. TestAFollowerAgreesOnAlteredResults and TestTheShortCutLeavesTheSameTables compare the two.
+
+// A usualCommit is what has been read of one.
+type usualCommit struct {
+	commit          uint64
+	by, id, booking string // the last is empty for a book
+	grants          []grant
+	labels          owner
+	source          sourceNumber
+	attributes      string
+
+	hasOrder, hasWant bool
+	parts             Parts
+	lines             []Line
+	notice            packedNotice // without a row if there is none
+	want              Want
+
+	// Scratch space.
+	entry                entry
+	had                  []grant
+	slots                []Slot
+	spelled              []Line
+	edit, orders, wanted []byte
+}
+
+// applyUsual reports false if it has left the commit alone.
+func (f *follower) applyUsual(s *followStep, commit uint64) bool {
+	u, l := &f.usual, &f.ledger
+	if s.row&^rowKnown&^statusFlags != rowChanged || s.outcome >= Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
+		return false
+	}
+	e, status := &u.entry, Status(s.row&statusFlags)
+	own := record{order: uint32(commit), bits: known}
+	if e.reset(); u.booking == "" {
+		e.record = own
+	} else if own = f.ownRecord(own, s.outcome, s.cause, u.by); status == StatusRefused || !f.loadUsual(s.key, e) {
+		return false
+	}
+	if f.firstTaken(s.key, u.grants) >= 0 {
+		return false
+	}
+
+	r := e.record
+	u.had = f.appendHeld(u.had[:0], r, e.parts[furtherSlots])
+	if r.status == StatusActive && status == StatusActive && isWithin(u.grants, u.had) {
+		own.setVersion(f.taker(s.key, r))
+	}
+	r.setRow(u.labels, status, s.key, s.own)
+	notices := e.parts[noticeList]
+	if s.row&rowKnown != 0 {
+		r.source, r.seq, notices = u.source, uint32(s.seq), ""
+	}
+	if len(u.notice.row) > 0 {
+		notices = frozen(u.notice.row)
+	}
+	f.countSlots(or(u.booking, u.id), u.had, u.grants)
+	if f.moveClaims(e, s.key, r, u.had, u.grants); len(u.notice.row) > 0 {
+		l.raiseReach(e, u.notice.reach, endOfGrants(u.grants))
+	}
+	if notices != "" || e.parts[noticeList] != "" {
+		f.noteNotices(s.key, e.parts[noticeList], notices)
+		e.setPart(noticeList, notices)
+	}
+	if r.is(cancelled) && e.parts[orders.part()] != "" {
+		u.orders = appendDropped(u.orders[:0], e.parts[orders.part()])
+		e.setPart(orders.part(), frozen(u.orders))
+	}
+	if u.hasOrder || u.hasWant {
+		f.addWord(s, e)
+	}
+
+	if l.store(s.key, e); u.booking != "" {
+		l.storeRecord(s.own, &own, 0, annexHeadBytes)
+		f.writes.key(s.own)
+		f.noteEdit(s.key, commit)
+	}
+	if l.texts = l.texts[:0]; u.hasOrder {
+		f.recordOrder(Target{BookingTable, u.booking}, u.by, u.id, u.parts, u.lines)
+	}
+	if u.hasWant {
+		c := &f.current
+		c.Attributes = u.attributes
+		f.hearWant(c, or(u.booking, u.id), &u.want, Word{By: u.by, ID: u.id, Lines: u.lines})
+	}
+	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
+		f.meanings.clients[s.client].noted = f.clients.note(u.id, u.by, s.cause)
+	}
+	return true
+}
+
+// loadUsual reports whether a booking has a row, and no part that an edit would have to look into.
+func (f *follower) loadUsual(k key, e *entry) bool {
+	if f.ledger.isShelved(k) {
+		return false
+	} else if f.ledger.load(k, e); !e.hasRow() || e.has&(1<<requests.part()|1<<needs.part()) != 0 {
+		return false
+	} else if notices := e.parts[noticeList]; notices != "" {
+		all := ReadRow(notices)
+		first := ReadRow(all.Text())
+		o := owner(first.Uint64())
+		return all.Done() && (o == f.usual.labels || f.names.owners.name(o) == f.usual.by)
+	}
+	return true
+}
+
+// addWord puts the order and the want into the booking's entry if that is all which they change. Otherwise it leaves them for later.
+func (f *follower) addWord(s *followStep, e *entry) {
+	u := &f.usual
+	client, counter := f.clientHash(s), s.counter
+	var entries int
+	u.edit, entries = f.names.lines.appendEdit(u.edit[:0], client, counter, u.by, u.lines)
+	if u.hasOrder = u.hasOrder && u.booking != ""; u.hasOrder {
+		if row, ok := f.orderWith(f.row[:0], e.parts[orders.part()], u.parts, u.edit, entries); ok {
+			f.row, u.hasOrder = row, false
+			e.setPart(orders.part(), frozen(row))
+		}
+	}
+	if !u.hasWant {
+		return
+	}
+	id, counted := or(u.booking, u.id), s.has(formCountedTarget) || s.form&(formCounted|formTarget) == formCounted
+	if g := f.from.glossary; (counted || NumberKey(id) == id) && (!f.names.numbered || f.namedHome(id, Labels{u.by, "", g.text(incidentTerm, s.incident)}) == noKey) {
+		f.locate(&u.want, u.attributes)
+		if u.want.Cause == CauseDiverted || u.booking == "" {
+			u.edit = u.edit[:0]
+		}
+		u.wanted, u.hasWant = appendFirstWant(u.wanted[:0], s.key, u.labels, u.edit, &u.want), false
+		if e.setPart(needs.part(), frozen(u.wanted)); len(u.want.Asked) > 0 {
+			f.spoolWantOf(s.key, u.labels, &u.want)
+		}
+	}
+}
+
+// clientHash is the first that hashClient returns.
+func (f *follower) clientHash(s *followStep) uint32 {
+	if !s.has(formCounted) {
+		return 0
+	}
+	m := &f.meanings.clients[s.client]
+	if m.orderHash == 0 || m.author != s.author {
+		m.author = s.author
+		m.orderHash, _ = hashClient(f.usual.by, f.usual.id)
+	}
+	return m.orderHash
+}
+
+func (f *follower) readUsual(s *followStep, commit uint64) bool {
+	u, n := &f.usual, f.from
+	if s.has(formTail) {
+		note := ReadRow(n.text(s.tail, s.rest))
+		if note.Text(); !note.Done() {
+			return false
+		}
+	}
+	f.ids = n.appendID(f.ids[:0], s.numberedCommit)
+	if u.id, u.booking = frozen(f.ids), ""; s.has(formTarget) {
+		f.ids = n.appendBooking(f.ids, s.numberedCommit)
+		u.booking = frozen(f.ids[len(u.id):])
+	}
+	if s.has(formTarget) == (s.key == s.own) || !s.has(formCountedTarget) && s.form&(formCounted|formTarget) != formCounted && hasMixedCase(or(u.booking, u.id)) {
+		return false
+	}
+	u.commit, u.by, u.grants, u.labels, u.source = commit, f.by(s), f.grantsOf(s), f.ownerOf(s), f.source(s)
+	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.has(formOrder), false, s.parts, n.linesOf(s.numberedCommit), u.notice.row[:0]
+	if s.has(formRest) || s.effects != s.numberedEffects() {
+		return f.readUsualRest(s) && u.parts&ByPlan == 0
+	}
+	u.attributes = ""
+	return u.parts&ByPlan == 0
+}
+
+func (f *follower) readUsualRest(s *followStep) bool {
+	u, in := &f.usual, ReadRow(f.from.text(s.rest, s.end))
+	for range s.effects - s.numberedEffects() {
+		kind, size := EffectKind(in.Byte()), len(in.Text())
+		// It has the texts that follow as well, so that it can read whole words to the end.
+		fields := RowReader{row: frozen(f.from.texts[s.rest:]), at: in.at - size}
+		switch {
+		case kind == PutNotice && len(u.notice.row) == 0:
+			f.packNotice(s, &fields)
+		case kind == Order && !u.hasOrder:
+			u.hasOrder, u.parts, u.spelled = true, Parts(fields.Byte()), fields.Lines(u.spelled)
+			u.lines = u.spelled
+		case kind == PutWant && !u.hasWant:
+			u.hasWant, fields.row = true, fields.row[:in.at]
+			fields.want(&u.want)
+			fields.Require(u.want.Booking == "")
+		default:
+			return false
+		}
+		if in.failed || fields.failed || fields.at != in.at {
+			return false
+		}
+	}
+	if u.attributes = in.Rest(); u.attributes == "" {
+		return true
+	}
+	in.Attributes()
+	return in.Done() && (u.booking != "" || attributeIn(u.attributes, tagBooking) == "")
+}
+
+// applyPut is applyUsual for the put of a resource, with at most an order.
+func (f *follower) applyPut(s *followStep, commit uint64) bool {
+	e, in := &f.put, ReadRow(f.from.text(s.tail, s.rest))
+	if in.resourceFields(e); !in.Done() || s.outcome != Applied || s.effects != s.numberedEffects() || s.has(formRest) || !f.ledger.isBlank(s.own) {
+		return false
+	}
+	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
+	u, n := &f.usual, f.meanings.resources[s.target].number-1
+	u.id, u.by, e.ID = frozen(f.ids), f.by(s), f.fleet.members[n].ID
+	f.writes.key(s.own)
+	f.ledger.storeRecord(s.own, &record{order: uint32(commit), bits: known}, 0, annexHeadBytes)
+	if f.putResourceAt(n, true, e, u.id, u.by); s.parts&ByPlan != 0 {
+		f.recordOrder(Target{ResourceTable, e.ID}, u.by, u.id, s.parts, f.from.linesOf(s.numberedCommit))
+	} else if s.has(formOrder) {
+		var entries int
+		u.edit, entries = f.names.lines.appendEdit(u.edit[:0], f.clientHash(s), s.counter, u.by, f.from.linesOf(s.numberedCommit))
+		f.deferPut(n, s.parts, u.edit, entries)
+	}
+	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
+		f.meanings.clients[s.client].noted = f.clients.note(u.id, u.by, s.cause)
+	}
+	return true
+}
