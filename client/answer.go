@@ -129,7 +129,8 @@ type Booking struct {
 // A Listing is a resource as a view has it.
 type Listing struct {
 	Resource
-	State State `json:"state" enum:"tentative,committed"`
+	State  State     `json:"state" enum:"tentative,committed"`
+	SeenAt time.Time `json:"seen_at,omitzero" doc:"When the last move with a time said that it was seen."`
 }
 
 // A Claim is the slot that a booking has on one resource.

@@ -47,7 +47,7 @@ Case, spaces, punctuation and a remark in brackets don't matter in a heading. Wh
 
 GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service, and any attributes. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
 
-Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. A row without tags and service is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
+Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. One that a tracker or a move has placed stays there, unless you give --positions. A row without tags and service is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
 
 Up to 10,000 resources are stored all or none. A larger file, or one that a proxy finds too large, goes in several batches. If that is interrupted, import it again.`
 

@@ -71,13 +71,9 @@ func (c *listCmd) listFleet(ctx context.Context, d *desk) error {
 	return c.print(d, fleet, fleetRows(fleet...)...)
 }
 
-// fleetRows begins with the headings.
+// fleetRows begins with the headings. It leaves out either of the last two columns if no unit has anything for it.
 func fleetRows(fleet ...client.Listing) [][]string {
-	rows := [][]string{{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS"}}
-	described := slices.ContainsFunc(fleet, func(r client.Listing) bool { return len(r.Attributes) > 0 })
-	if described {
-		rows[0] = append(rows[0], "ATTRIBUTES")
-	}
+	rows := [][]string{{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS", "SEEN", "ATTRIBUTES"}}
 	for _, r := range fleet {
 		service := "in"
 		if !r.InService {
@@ -87,8 +83,18 @@ func fleetRows(fleet ...client.Listing) [][]string {
 		for _, name := range slices.Sorted(maps.Keys(r.Attributes)) {
 			attributes = append(attributes, name+"="+shellWord(r.Attributes[name]))
 		}
-		row := []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags), strings.Join(attributes, " ")}
-		rows = append(rows, row[:len(rows[0])])
+		seen := ""
+		if !r.SeenAt.IsZero() {
+			seen = r.SeenAt.Local().Format("2006-01-02 15:04")
+		}
+		rows = append(rows, []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags), seen, strings.Join(attributes, " ")})
+	}
+	for _, heading := range []string{"SEEN", "ATTRIBUTES"} {
+		if column := slices.Index(rows[0], heading); !slices.ContainsFunc(rows[1:], func(row []string) bool { return row[column] != "" }) {
+			for i := range rows {
+				rows[i] = slices.Delete(rows[i], column, column+1)
+			}
+		}
 	}
 	return rows
 }

@@ -133,12 +133,14 @@ func (rd *reader) listChanges(c *call) (any, error) {
 // workPerChange is what it takes to spell one out, in the units of a state.Meter.
 const workPerChange = 10
 
-func (rd *reader) now() state.Minute {
+func (rd *reader) clock() time.Time {
 	if rd.lab != nil {
-		return state.MinuteOf(rd.lab.Now())
+		return rd.lab.Now()
 	}
-	return state.MinuteOf(time.Now())
+	return time.Now()
 }
+
+func (rd *reader) now() state.Minute { return state.MinuteOf(rd.clock()) }
 
 func tallyOf(list *state.ChangeList) client.Tally {
 	tally := client.Tally{Counts: map[client.ChangeKind]int{}, Past: list.Past}

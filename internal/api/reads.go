@@ -136,15 +136,16 @@ func (rd *reader) getBooking(c *call) (any, error) {
 
 func (rd *reader) getResource(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var r state.Resource
-	var tentative, found bool
-	if err := rd.read(c, func(view state.Reader) { r, tentative, found = view.Resource(c.query.resource(view, idParam, id)) }); err != nil {
-		return nil, err
-	}
-	if !found {
+	var answer *client.Listing
+	err := rd.read(c, func(view state.Reader) {
+		if r, _, found := view.Resource(c.query.resource(view, idParam, id)); found {
+			answer = new(listingOf(view, r))
+		}
+	})
+	if err == nil && answer == nil {
 		return nil, notFound("resource", id)
 	}
-	return &client.Listing{Resource: resourceOf(r), State: stateOf(tentative)}, nil
+	return answer, err
 }
 
 // cut drops the extra item that was asked for to learn whether a list goes on.

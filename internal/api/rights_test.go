@@ -23,11 +23,14 @@ func TestEveryRouteWithEachNarrowRight(t *testing.T) {
 	more := map[trust.Rights][]string{
 		trust.Read:   nil,
 		trust.Backup: {"GET /v1/backup", "POST /v1/backup"},
-		trust.Track:  {"POST /v1/writes", "POST /v1/writes/batch"},
+		trust.Track:  {"POST /v1/writes", "POST /v1/writes/batch", "POST /v1/positions"},
 	}
 	for rights, own := range more {
 		token := c.token(rights)
 		for _, rt := range append(s.server.documented(), s.server.labRoutes()...) {
+			if rt.rights == anybody && strings.HasPrefix(rt.path, "/debug/") { // a profile takes 30 s
+				continue
+			}
 			name := rt.method + " " + rt.path
 			reads := rt.method == http.MethodGet && rt.path != "/v1/backup" && rt.path != "/v1/carry"
 			allowed := rt.rights == anybody || reads || slices.Contains(others, name) || slices.Contains(own, name)

@@ -79,6 +79,7 @@ func writeRules() map[string]map[string]rule {
 		"Alternative": {"if": textOf("", 0, booking.WhereMax), "do": listOf(1, booking.PlanStepsMax)},
 		"Step":        {"id": optionalID},
 		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner, "override": override},
+		"Positions":   {"positions": listOf(0, client.BatchMax)},
 		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime":    {"resource": name, "start": minute, "end": minute},
 		"PutHold":     {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},

@@ -6,7 +6,7 @@
 // node sees it.
 //
 // The routes themselves belong to parts, each with only the state that it needs: a reader,
-// a writer, a streamer of events, the sign-ins and the operator.
+// a writer, a streamer of events, a tracker of positions, the sign-ins and the operator.
 package api
 
 import (
@@ -73,6 +73,7 @@ type Server struct {
 	reads    reader
 	writes   writer
 	events   streamer
+	tracker  tracker
 	signIns  signIns
 	operator operator
 }
@@ -85,6 +86,7 @@ func New(cfg Config) *Server {
 	s.reads = reader{node: cfg.Node, lab: cfg.Lab}
 	s.writes = writer{node: cfg.Node, identity: cfg.Identity, tokens: s.tokens}
 	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
+	s.tracker.reads, s.tracker.writes = &s.reads, &s.writes
 	s.events.watcher.node, s.events.status.read = cfg.Node, s.operator.status
 	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
 	s.operator = operator{node: cfg.Node, gate: &s.gate, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
@@ -99,7 +101,7 @@ func New(cfg Config) *Server {
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
 	return slices.Concat(s.routes(), s.reads.listRoutes(), s.reads.holdRoutes(), s.signIns.routes(), s.reads.revocationRoutes(),
-		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes(), s.reads.unfilledRoutes(), s.reads.recordRoutes(), s.reads.agencyRoutes())
+		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes(), s.reads.unfilledRoutes(), s.reads.recordRoutes(), s.reads.agencyRoutes(), s.tracker.routes())
 }
 
 func (s *Server) mount(routes []route) {

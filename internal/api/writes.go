@@ -54,19 +54,14 @@ func (wr *writer) postBatch(c *call) (any, error) {
 		length = unknownBatchBytes
 	}
 	call := wr.callOf(c, nil)
-	if length > smallBatchBytes {
-		pass, end, err := wr.node.AwaitPass(c.r.Context(), c.caller.Name, int(min(length/writeBytes, client.BatchMax)))
-		defer func() {
-			if !call.Accepted() {
-				end()
-			}
-		}()
-		if call.Pass = pass; err != nil {
-			return nil, err
-		}
+	end, err := wr.awaitTurn(c, call, int(min((length+writeBytes-1)/writeBytes, client.BatchMax)))
+	defer end()
+	if err != nil {
+		return nil, err
+	} else if call.Pass != nil {
 		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(requestTimeout)) // the wait was not the client's fault
 	}
-	err := newBody(c.r.Body).batch(func(sent *client.Write) *client.Problem {
+	err = newBody(c.r.Body).batch(func(sent *client.Write) *client.Problem {
 		w, p := wr.convert(c, sent)
 		call.Writes = append(call.Writes, w)
 		return p
@@ -76,6 +71,20 @@ func (wr *writer) postBatch(c *call) (any, error) {
 	}
 	results, err := wr.submit(c, call, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
 	return &client.Results{Results: results}, err
+}
+
+// awaitTurn waits until a voter has room for a batch of about so many writes, unless that is small. The caller must call end.
+func (wr *writer) awaitTurn(c *call, call *replica.WriteCall, writes int) (end func(), err error) {
+	if writes <= smallBatchBytes/writeBytes {
+		return func() {}, nil
+	}
+	var giveUp func()
+	call.Pass, giveUp, err = wr.node.AwaitPass(c.r.Context(), c.caller.Name, writes)
+	return func() {
+		if !call.Accepted() {
+			giveUp()
+		}
+	}, err
 }
 
 // convert checks a write's form and the caller's rights.

@@ -70,3 +70,7 @@ too_long = client.submit({"book": {"incident": "Ceder", "needs": [flight]}})
 overridden = client.submit({"book": {"incident": "Ceder", "needs": [flight], "override": "lives at risk"}})
 print(too_long.get("cause"), overridden.get("warnings", [])[0].get("nearest", [])[0])
 print(client.warnings()["warnings"][0].get("excess_hours"))
+
+cursor = client.fleet_map()["cursor"]
+moves = client.report_positions([{"resource": "H-1", "lat": 45, "lon": -121}], wait="committed", timeout=60)["moves"]
+print(len(moves), *(feature["id"] for feature in client.fleet_map(cursor)["features"]))

@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Double, Entry, Happening, Hold, Incident, Limit, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Warnings, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Double, Entry, FleetMap, Happening, Hold, Incident, Limit, Listing, Move, Nearby, Offer, Offers, paths, Reported, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Warnings, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -219,6 +219,16 @@ export class Client {
   /** Yields the holds, which set resources aside for sites, by id. */
   holds(options: Query<"/v1/holds"> = {}): AsyncGenerator<Hold, void> {
     return this.#pages("/v1/holds", "holds", options);
+  }
+
+  /** Says where trackers have seen up to 10,000 units. Only those that have gone far are moved, so it is safe to repeat. */
+  reportPositions(positions: Move[], options: Query<"/v1/positions", "post"> = {}): Promise<Reported> {
+    return this.#transport.call({ ...request("/v1/positions", options), body: JSON.stringify({ positions }) });
+  }
+
+  /** Returns the fleet as GeoJSON, or with `since` only the units that have changed since an earlier answer's `cursor`. */
+  fleetMap(options: Query<"/v1/fleet.geojson"> = {}): Promise<FleetMap> {
+    return this.#transport.call(request("/v1/fleet.geojson", options));
   }
 
   /** Yields the registered incidents, by priority and then by name. */

@@ -64,3 +64,7 @@ for await (const { id, attributes } of client.available({ kind: "helicopter", la
 const long = { incident: "Ceder", needs: [{ resource: "H-1", ...flight, end: "2099-02-01T18:00:00Z" }] };
 console.log((await client.submit({ book: long })).cause, (await client.submit({ book: { ...long, override: "lives at risk" } })).warnings![0]!.nearest![0]);
 console.log((await client.warnings()).warnings[0]!.excess_hours);
+
+const { cursor } = await client.fleetMap();
+const { moves } = await client.reportPositions([{ resource: "H-1", lat: 45, lon: -121 }], { wait: "committed", timeoutMs: 60_000 });
+console.log(moves.length, (await client.fleetMap({ since: cursor })).features.map(({ id }) => id).join(" "));

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twpayne/go-geom/encoding/geojson"
+
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 )
@@ -44,6 +46,22 @@ func TestIncidentsGuide(t *testing.T) {
 		"hq$ emberline limit remove flight-day --wait && ! emberline warnings | grep duty",
 		"camp$ ! emberline limit remove flight-week 2>&1\nrights of admin",
 		"camp$ ! emberline book H-1 14:00-15:00 --override why 2>&1\nrights of dispatcher",
+	))
+}
+
+func TestTrackingGuide(t *testing.T) {
+	a := followPage(t, "tracking.md")
+	text, err := os.ReadFile(filepath.Join(a.dir, "fleet.geojson"))
+	a.must(err)
+	var fleet geojson.FeatureCollection
+	a.must(fleet.UnmarshalJSON(text))
+	if unit := fleet.Features[0]; unit.ID != "T-14" || unit.Geometry.FlatCoords()[1] != 44.3 || unit.Properties["crew"] != "Engine 41" || unit.Properties["seen_at"] == nil {
+		t.Errorf("a GIS library reads %+v", unit)
+	}
+	a.follow(console(
+		`hq$ printf 'id,kind,lat,lon,tags\nT-14,tender,44,-121,4x4\n' > fleet.csv`,
+		"hq$ emberline import fleet.csv --wait 2>&1 && emberline show T-14\n1 units stay\n44.3000,-121.2000 in final 4x4",
+		"hq$ emberline import fleet.csv --positions --wait && emberline show T-14\nImported 1 resources: final.\n44.0000,-121.0000 in final 4x4",
 	))
 }
 

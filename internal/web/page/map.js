@@ -5,7 +5,7 @@ import { matching, namesIn, offset, placeNamed } from './fleet.js';
 import { book } from './form.js';
 import { settings, user } from './user.js';
 import { isUntouched, readWindow, setWindow } from './window.js';
-import { attributeWords, distance, dotted, nextShift } from './words.js';
+import { attributeWords, distance, dotted, moment, nextShift } from './words.js';
 
 const DOTS_MAX = 200;
 const LISTED_MAX = 15;
@@ -69,7 +69,7 @@ function draw(answer) {
   const { free, more, window } = answer;
   const version = JSON.stringify(answer);
   const line = (unit) => h('tr', {},
-    h('th', { scope: 'row' }, unit.id), h('td', {}, distance(unit.distance_km)), h('td', {}, (unit.tags ?? []).join(', '), unit.attributes && h('div', { class: 'quiet' }, dotted(...attributeWords(unit.attributes)))),
+    h('th', { scope: 'row' }, unit.id), h('td', {}, distance(unit.distance_km), unit.seen_at && h('div', { class: 'quiet' }, `seen ${moment(unit.seen_at)}`)), h('td', {}, (unit.tags ?? []).join(', '), unit.attributes && h('div', { class: 'quiet' }, dotted(...attributeWords(unit.attributes)))),
     h('td', {}, user.books && button('Book', () => book([{ resource: unit.id, ...window }]), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
   fill($('#chart'), version, chart(answer));
   fill($('#free'), version,

@@ -19,14 +19,17 @@ from .models import (
     Claim,
     Double,
     Entry,
+    FleetMap,
     Happening,
     Hold,
     Incident,
     Limit,
     Listing,
+    Move,
     Nearby,
     Offer,
     Offers,
+    Reported,
     Result,
     ServiceWindow,
     Status,
@@ -362,6 +365,14 @@ class Client:
     def holds(self, site: str = "", **options: Unpack[Paging]) -> Iterator[Hold]:
         """Yields the holds of a site, or of all sites, by id."""
         return self._pages("/v1/holds", "holds", {"site": site, **options})
+
+    def report_positions(self, positions: Iterable[Move], *, min_km: float = 5, **options: Unpack[Waiting]) -> Reported:
+        """Says where trackers have seen up to 10,000 units. Only those that have gone far are moved, so it is safe to repeat."""
+        return cast(Reported, self._run.transport.call("/v1/positions", {"min_km": min_km, **options}, {"positions": list(positions)}))
+
+    def fleet_map(self, since: str = "", **options: Unpack[Reading]) -> FleetMap:
+        """Returns the fleet as GeoJSON, or only the units that have changed since an earlier answer's cursor."""
+        return cast(FleetMap, self._run.transport.call("/v1/fleet.geojson", {"since": since, **options}))
 
     def incidents(self, **options: Unpack[Reading]) -> Iterator[Incident]:
         """Yields the registered incidents, by priority and then by name."""

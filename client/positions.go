@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Positions is the body of POST /v1/positions.
+type Positions struct {
+	Positions []Move `json:"positions" doc:"Of several for one unit, the latest counts. One without at is of now."`
+}
+
+// Reported says what has become of some positions.
+type Reported struct {
+	Moves   []Result `json:"moves" doc:"The writes for the units that have gone far enough to matter to a search."`
+	Unknown []string `json:"unknown,omitempty" doc:"The resources that the fleet lacks. Their positions are dropped."`
+	NoFix   []string `json:"no_fix,omitempty" doc:"Those that were reported at 0,0, as trackers do without a fix. These are dropped too."`
+}
+
+// A FleetMap is a GeoJSON FeatureCollection.
+type FleetMap struct {
+	Type     string    `json:"type" enum:"FeatureCollection"`
+	Features []Feature `json:"features"`
+	Cursor   string    `json:"cursor" doc:"Give it as since, to get only the units that have changed."`
+	Complete bool      `json:"complete" doc:"These are all the units, so drop any other. That is so without since, and for a cursor of another replica or from before a restart."`
+}
+
+// A Feature is one unit on a map.
+type Feature struct {
+	Type       string   `json:"type" enum:"Feature"`
+	ID         string   `json:"id"`
+	Geometry   Geometry `json:"geometry"`
+	Properties Mapped   `json:"properties"`
+}
+
+// A Geometry is a GeoJSON point.
+type Geometry struct {
+	Type        string    `json:"type" enum:"Point"`
+	Coordinates []float64 `json:"coordinates" doc:"The longitude, and then the latitude."`
+}
+
+// Mapped is what a map says of a unit. The fields from Booking on are those of the booking that has it now, if any does.
+type Mapped struct {
+	ID         string            `json:"id"`
+	Kind       string            `json:"kind"`
+	Tags       []string          `json:"tags"`
+	InService  bool              `json:"in_service" doc:"Just now, so it is also false during a service window."`
+	SeenAt     time.Time         `json:"seen_at,omitzero" doc:"When it was seen at this point, if that is known."`
+	Attributes map[string]string `json:"attributes,omitzero"`
+
+	Booking  string    `json:"booking,omitzero"`
+	State    State     `json:"state,omitzero" enum:"tentative,committed"`
+	Crew     string    `json:"crew,omitzero"`
+	Incident string    `json:"incident,omitzero"`
+	Until    time.Time `json:"until,omitzero"`
+}
+
+// positionsBatchMax keeps a request within the 1 MiB that proxies commonly allow.
+const positionsBatchMax = 5000
+
+// ReportPositions tells a replica where trackers have seen units. It writes a move only for those that have gone far, so it is safe to repeat.
+func (c *Client) ReportPositions(ctx context.Context, positions []Move, opts ...Option) (all Reported, err error) {
+	for some := range slices.Chunk(positions, positionsBatchMax) {
+		r, err := post[Reported](ctx, c, "/v1/positions", &Positions{Positions: some}, opts)
+		if err != nil {
+			return all, err
+		}
+		all = Reported{append(all.Moves, r.Moves...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...)}
+	}
+	return all, nil
+}
+
+// FleetMap returns the units that have changed since an earlier answer's cursor, or with an empty one all of them.
+func (c *Client) FleetMap(ctx context.Context, since string, opts ...Option) (FleetMap, error) {
+	r := get("/v1/fleet.geojson", opts)
+	if since != "" {
+		r.query.Set("since", since)
+	}
+	return call[FleetMap](ctx, c, r)
+}

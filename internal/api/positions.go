@@ -1,0 +1,170 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"emberline/client"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+)
+
+// A tracker serves the routes by which a feed says where units are, and a map follows them.
+//
+// Every write is kept for good and sent to every camp, so a report becomes a move only if it matters to a search. The others
+// stay in this replica's memory, one for each unit, and only its map shows them. journal/positions.md has the figures.
+type tracker struct {
+	reads  *reader
+	writes *writer
+
+	mu     sync.Mutex
+	latest map[string]sighting // by resource
+	drawn  drawing
+}
+
+// A sighting is where a unit was at some second since 1970, or at an unknown time if that is zero.
+type sighting struct {
+	place state.Point
+	at    uint32
+}
+
+const (
+	// A unit is moved once it is so far from where the rules have it, but no sooner than this after its last move.
+	moveMetresDefault = 5000
+	moveEvery         = 10 * time.Minute
+
+	positionsBytesMax = 4 << 20
+	// workPerUnit is what it takes to look one up, in the units of a state.Meter.
+	workPerUnit = 10
+)
+
+var (
+	movedParam    = param{name: "min_km", schema: radius, doc: "give how far a unit must have gone for a move to be written, in kilometres; the default is 5"}
+	mapSinceParam = param{name: "since", schema: huma.Schema{Type: huma.TypeString}, doc: "give the cursor of the last answer, or leave it out for all units"}
+)
+
+func (t *tracker) routes() []route {
+	return []route{{
+		method: http.MethodPost, path: "/v1/positions", rights: trust.Track, writes: true, serve: t.postPositions,
+		name: "report-positions", summary: "Take up to 10,000 reports of trackers, and move the units that have gone far",
+		params: []param{movedParam, waitParam, staleParam, timeoutParam}, body: client.Positions{}, answer: client.Reported{},
+		problems: []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage},
+	}, {
+		method: http.MethodGet, path: "/v1/fleet.geojson", rights: trust.Read, serve: t.getMap,
+		name: "get-fleet-map", summary: "The fleet as GeoJSON, with each unit's present booking; or only the units that have changed",
+		params: reading(mapSinceParam), answer: client.FleetMap{},
+	}}
+}
+
+// sightingsIn returns those of a request's body, each with the name that it gives.
+func sightingsIn(c *call, now time.Time) (names []string, seen []sighting, err error) {
+	var sent client.Positions
+	body := newBody(c.r.Body)
+	body.ceiling = positionsBytesMax
+	if err = body.only(&sent); body.read > positionsBytesMax || len(sent.Positions) > client.BatchMax {
+		return nil, nil, problem(http.StatusRequestEntityTooLarge, "positions", fmt.Sprintf("holds more than %d, or %d MiB", client.BatchMax, positionsBytesMax>>20), "send them in several requests")
+	} else if err != nil {
+		return nil, nil, err
+	} else if sent.Positions == nil {
+		return nil, nil, invalid("positions", "is missing", `send {"positions": […]}`)
+	}
+	for i, report := range sent.Positions {
+		place, p := pointOf(report.Lat, report.Lon)
+		if p == nil && (report.Resource == "" || len(report.Resource) > nameBytesMax) {
+			p = invalid("resource", "is missing or too long", "give the unit's id")
+		}
+		if p != nil {
+			return nil, nil, within(element("positions", i), p)
+		}
+		names = append(names, c.query.folded(idParam, report.Resource))
+		seen = append(seen, sighting{place, uint32(max(min(cmp.Or(report.At, now).Unix(), now.Unix(), math.MaxUint32), 1))})
+	}
+	return names, seen, nil
+}
+
+func (t *tracker) postPositions(c *call) (any, error) {
+	least := uint32(moveMetresDefault)
+	if c.query.text(movedParam) != "" {
+		var p *client.Problem
+		if least, p = metresOf(c.query.number(movedParam)); p != nil {
+			c.query.refuse(movedParam)
+		}
+	}
+	names, seen, err := sightingsIn(c, t.reads.clock())
+	if err != nil {
+		return nil, err
+	}
+	var answer client.Reported
+	var latest map[string]sighting
+	var far []string
+	err = t.reads.read(c, func(view state.Reader) {
+		answer, latest, far = client.Reported{}, map[string]sighting{}, nil
+		for i, s := range seen {
+			view.Spend(workPerUnit)
+			id, twins := view.Spelling(names[i])
+			if _, _, known := view.Resource(id); !known || twins != nil {
+				answer.Unknown = append(answer.Unknown, names[i])
+			} else if s.place == (state.Point{}) {
+				answer.NoFix = append(answer.NoFix, names[i])
+			} else if s.at >= latest[id].at {
+				latest[id] = s
+			}
+		}
+		for id, s := range latest {
+			view.Spend(workPerUnit)
+			unit, _, _ := view.Resource(id)
+			if s.place != unit.At && s.place.Vector().DistanceTo(unit.At.Vector()).Metres() >= least && time.Unix(int64(s.at), 0).Sub(time.Unix(int64(view.Sighted(id)), 0)) >= moveEvery {
+				far = append(far, id)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(far)
+	if answer.Moves, err = t.move(c, far, latest); err == nil {
+		t.note(latest)
+	}
+	return &answer, err
+}
+
+func (t *tracker) move(c *call, units []string, to map[string]sighting) ([]client.Result, error) {
+	if len(units) == 0 {
+		return nil, nil
+	}
+	writes := make([]replica.Write, len(units))
+	for i, id := range units {
+		move := &client.Move{Resource: id, At: secondOf(to[id].at)}
+		move.Lat, move.Lon = to[id].place.Degrees()
+		var p *client.Problem
+		if writes[i], p = t.writes.convert(c, &client.Write{Move: move}); p != nil {
+			return nil, p
+		}
+	}
+	call := t.writes.callOf(c, writes)
+	end, err := t.writes.awaitTurn(c, call, len(writes))
+	defer end()
+	if err != nil {
+		return nil, err
+	}
+	return t.writes.submit(c, call, func(_ int, p *client.Problem) *client.Problem { return p })
+}
+
+func (t *tracker) note(seen map[string]sighting) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(seen, func(id string, s sighting) bool { return s.at < t.latest[id].at })
+	if t.latest == nil {
+		t.latest = map[string]sighting{}
+	}
+	maps.Copy(t.latest, seen)
+}

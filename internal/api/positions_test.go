@@ -1,0 +1,120 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/long"
+	"emberline/internal/node"
+	"emberline/internal/trust"
+)
+
+const kmOfLatitude = 1 / 111.2
+
+func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
+	c := newCluster(t)
+	s := c.voter(node.Config{})
+	feed := client.New(client.Config{URLs: []string{s.url}, Token: c.token(trust.Track)})
+	began := time.Now().Add(-time.Hour).Truncate(time.Second).UTC()
+	seen := func(id string, km float64, minutes time.Duration) client.Move {
+		return client.Move{Resource: id, Lat: 44.01 + km*kmOfLatitude, Lon: -121.31, At: began.Add(minutes * time.Minute)}
+	}
+	moves := func(reports ...client.Move) int {
+		return len(must(feed.ReportPositions(t.Context(), reports, final)).Moves)
+	}
+	same(t, moves(seen("T-1", 4, 0)), 0)
+	same(t, moves(seen("t-1", 6, 2), seen("T-1", 50, 1)), 1)
+	same(t, moves(seen("T-1", 6, 2)), 0)
+	same(t, moves(seen("T-1", 90, -30)), 0)
+	same(t, moves(seen("T-1", 20, 11)), 0)
+	recorded, mapped := must(s.Resource(t.Context(), "T-1")), must(s.FleetMap(t.Context(), "")).Features[0]
+	same(t, []any{math.Round((recorded.Lat - 44.01) / kmOfLatitude), recorded.SeenAt}, []any{6, began.Add(2 * time.Minute)})
+	same(t, []any{math.Round((mapped.Geometry.Coordinates[1] - 44.01) / kmOfLatitude), mapped.Properties.SeenAt}, []any{20, began.Add(11 * time.Minute)})
+	same(t, moves(seen("T-1", 20, 12)), 1)
+
+	// A clock that is far ahead must not keep out the later reports.
+	same(t, moves(seen("T-2", 1.2, 100_000)), 0)
+	if at := must(s.FleetMap(t.Context(), "")).Features[1].Properties.SeenAt; at.After(time.Now()) {
+		t.Errorf("T-2 was seen at %v", at)
+	}
+	same(t, must(feed.ReportPositions(t.Context(), []client.Move{seen("T-9", 0, 0), {Resource: "T-3"}})), client.Reported{Unknown: []string{"T-9"}, NoFix: []string{"T-3"}})
+	const good = `{"resource": "T-3", "lat": 45, "lon": -121}`
+	s.raw("POST /v1/positions", `{"positions": [`+good+`, {"resource": "T-1", "lon": 1}]}`).want(t, http.StatusBadRequest, "positions[1].lat")
+	s.raw("POST /v1/positions", `{"positions": [`+strings.Repeat(good+",", client.BatchMax)+good+`]}`).want(t, http.StatusRequestEntityTooLarge, "positions")
+	s.raw("POST /v1/positions?min_km=-1", `{"positions": [`+good+`]}`).want(t, http.StatusBadRequest, "min_km")
+	s.raw("POST /v1/positions", `{"positions": [`+good+`]}`, "Authorization", "Bearer "+c.token(trust.Crew)).want(t, http.StatusForbidden, "Authorization")
+	same(t, must(s.Status(t.Context())).Commit, 5)
+}
+
+// One unit in ten drives or flies straight on. Of the others half are parked, and half shuttle within 3 km of a fire.
+func TestAnHourOfReportsMakesFewCommits(t *testing.T) {
+	s, random, units := newVoter(t), rand.New(rand.NewPCG(1, 1)), long.Count(490, 4900, 4900)
+	fleet := make([]client.Write, units)
+	for i := range fleet {
+		fleet[i] = put(fmt.Sprint("U-", i), 30+float64(i)/1000)
+	}
+	before := must(s.SubmitBatch(t.Context(), fleet, final))[units-1].Commit
+	began := time.Now().Add(-time.Hour)
+	for minute := 0; minute < 60; minute += 2 {
+		reports := make([]client.Move, units)
+		for i := range reports {
+			north, east := random.NormFloat64()/100, random.NormFloat64()/100 // in km
+			if i%10 == 0 {
+				north += float64(minute) / 60 * float64(50+i%250)
+			} else if i%2 == 0 {
+				turn, far := 2*math.Pi*random.Float64(), 3*random.Float64()
+				north, east = far*math.Sin(turn), far*math.Cos(turn)
+			}
+			at := fleet[i].PutResource
+			reports[i] = client.Move{Resource: at.ID, Lat: at.Lat + north*kmOfLatitude, Lon: at.Lon + east*kmOfLatitude, At: began.Add(time.Duration(minute) * time.Minute)}
+		}
+		must(s.ReportPositions(t.Context(), reports, final))
+	}
+	commits := int(must(s.Status(t.Context())).Commit - before)
+	if t.Logf("%d reports made %d commits", 30*units, commits); commits < units/2 || commits > units {
+		t.Errorf("want between %d and %d", units/2, units)
+	}
+}
+
+func TestAMapGetsOnlyWhatHasChanged(t *testing.T) {
+	s := newVoter(t)
+	var cursor string
+	changed := func(ids ...string) []client.Feature {
+		t.Helper()
+		page, got := must(s.FleetMap(t.Context(), cursor)), []string{}
+		for _, f := range page.Features {
+			got = append(got, f.ID)
+		}
+		same(t, []any{got, page.Complete}, []any{ids, len(ids) == 3})
+		cursor = page.Cursor
+		return page.Features
+	}
+	changed("T-1", "T-2", "T-3")
+	first := cursor
+	must(s.SubmitBatch(t.Context(), []client.Write{at("Cedar", book("b:1", "T-2", 1, 2)), {OutOfService: &client.Downtime{Resource: "T-3", Start: hour(1), End: hour(3)}}}, final))
+	changed()
+	s.server.Lab.adjust(time.Until(hour(1).Add(time.Minute)), 1)
+	now := changed("T-2", "T-3")
+	same(t, []any{now[0].Properties.Incident, now[0].Properties.Until, now[0].Properties.InService, now[1].Properties.InService}, []any{"Cedar", hour(2), true, false})
+	must(s.ReportPositions(t.Context(), []client.Move{{Resource: "T-1", Lat: 44.011, Lon: -121.31}}))
+	must(s.FleetMap(t.Context(), "")) // another map's look takes nothing from this one
+	changed("T-1")
+	s.server.Lab.adjust(time.Hour, 1)
+	same(t, changed("T-2")[0].Properties.Booking, "")
+	cursor = "other" + first
+	changed("T-1", "T-2", "T-3")
+}
+
+func TestAMapStartsAgainWhenAUnitHasGone(t *testing.T) {
+	var d drawing
+	units := []mappedUnit{{look: look{id: "a"}}, {look: look{id: "b"}}}
+	_, cursor, _ := d.redraw(units, "")
+	changed, _, complete := d.redraw([]mappedUnit{units[0], {look: look{id: "c"}}}, cursor)
+	same(t, []any{len(changed), complete}, []any{2, true})
+}
