@@ -39,7 +39,9 @@ func (r requestRecord) appendEdits(edits []Edit, dropped bayou.CSN) []Edit {
 		edits = append(edits, put(recordKey(hashesPrefix, r.first, r.last), hashes))
 	}
 	if r.last > dropped && slices.ContainsFunc(r.requests, func(r bayou.Request) bool { return r.Body != "" }) {
-		if r.packed == nil {
+		if r.packed == nil && r.requests[0].Hash == (bayou.BodyHash{}) { // only a voter keeps them for long
+			r.packed = wire.PackRequestsLightly(r.requests)
+		} else if r.packed == nil {
 			r.packed = wire.PackRequests(r.requests)
 		}
 		edits = append(edits, put(recordKey(bodiesPrefix, r.first, r.last), r.packed))

@@ -124,7 +124,17 @@ func PackRequests(requests []bayou.Request) []byte {
 	return pack(compressBytesMin, func(rows []byte) []byte { return appendRequestRows(rows, requests) })
 }
 
-// UnpackRequests is the inverse of PackRequests. A request with a body has no hash.
+// PackRequestsLightly is PackRequests in a fraction of the time, and in somewhat more bytes.
+func PackRequestsLightly(requests []bayou.Request) []byte {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = appendRequestRows((*buf)[:0], requests)
+	size := len(*buf)
+	*buf = appendLightlyPacked(*buf, *buf)
+	return slices.Clone((*buf)[size:])
+}
+
+// UnpackRequests is the inverse of both. A request with a body has no hash.
 func UnpackRequests(packed []byte) (requests []bayou.Request, err error) {
 	rows, err := unpack(packed, requestRowsMax)
 	if err == nil {
