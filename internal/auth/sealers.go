@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"emberline/internal/bayou"
 	"emberline/internal/trust"
@@ -38,7 +39,13 @@ type Sealers struct {
 	notary Notary
 	list   []sealer
 	sum    uint64
+
+	mu     sync.Mutex        // guards the rest, and changes to list
+	proven []wire.SealedHead // by CheckAhead, the latest last
 }
+
+// provenMax is twice as many blocks as a link decodes ahead.
+const provenMax = 16
 
 type sealer struct {
 	trust.VoterKey
@@ -63,7 +70,9 @@ func (s *Sealers) Learn(certificates [][]byte) (news [][]byte, err error) {
 		case len(s.list) == wire.SealersMax:
 			return news, fmt.Errorf("the cluster has had more than %d voters", wire.SealersMax)
 		}
+		s.mu.Lock()
 		s.list, news = append(s.list, sealer{key, certificate}), append(news, certificate)
+		s.mu.Unlock()
 		s.sum ^= binary.BigEndian.Uint64(key.ID[:])
 	}
 	return news, nil
@@ -89,10 +98,32 @@ func (s *Sealers) find(id trust.KeyID) *sealer {
 
 // CheckBlock verifies a block's seal. Whether the entries lead to its digest is for the log to say.
 func (s *Sealers) CheckBlock(b bayou.Block) error {
+	s.mu.Lock()
+	proven := slices.Contains(s.proven, headOf(b))
+	s.mu.Unlock()
+	if proven {
+		return nil
+	}
 	if err := s.check(b.Seal.Sealer, b.Statement(), b.Seal.Signature); err != nil {
 		return fmt.Errorf("%w: the seal on commit %d %w", ErrForged, b.Last(), err)
 	}
 	return nil
+}
+
+// CheckAhead spares a later CheckBlock its work, if the seal is good. It alone may be called alongside the other methods.
+func (s *Sealers) CheckAhead(b bayou.Block) {
+	s.mu.Lock()
+	by := s.find(b.Seal.Sealer)
+	s.mu.Unlock()
+	if by != nil && by.Signed(b.Statement(), b.Seal.Signature) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.proven = append(s.proven[max(len(s.proven)+1-provenMax, 0):], headOf(b))
+	}
+}
+
+func headOf(b bayou.Block) wire.SealedHead {
+	return wire.SealedHead{Commit: b.Last(), Digest: b.Digest, Seal: b.Seal}
 }
 
 // CheckHead verifies the seal on the end of a block.
