@@ -14,6 +14,8 @@ On other machines, with one slow voter, d416892f took 71 s. The links need about
 One machine can't give 116 camp replicas a core each beside five voters of eight. The only earlier run that did so took 48.8 s at 027dbb4e, but its harness waited for a dead voter, and the offices' load stopped with it.
 With that load going on, how long does the return take, which phase takes the time, and what are the machines doing meanwhile?
 
+Since those runs, a follower acknowledges ahead of applying, sites leave a voter that lags, and applying and the far coder cost about half. Do these hold on slow and shared processors, and what is the limit now?
+
 ## The method
 
 Each camp had a server and one laptop on a machine of 2 cores. Five voters of 8 cores stood in three offices, 30 ms apart and with no cap. Camps had `geo` links with 0.1% loss, shaped [as before](separate-machines.md#the-method). The load generator had 8 cores, off those links.

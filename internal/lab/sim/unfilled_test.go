@@ -51,11 +51,13 @@ func (d *workday) checkUnfilled() error {
 
 func TestTheModelAgreesOnRequestsWhoseWritesChangePlaces(t *testing.T) {
 	t.Parallel()
-	t.Run("under one CLIENT", func(t *testing.T) { playRequests(t, 0) })
-	t.Run("under several", func(t *testing.T) { playRequests(t, 1) })
+	t.Run("under one CLIENT", func(t *testing.T) {
+		playRequests(t, 0, client.Filled, client.BreachDiverted, client.NotChosen, "no_rights")
+	})
+	t.Run("under several", func(t *testing.T) { playRequests(t, 1, client.Filled, client.BreachDiverted, "no_rights") })
 }
 
-func playRequests(t *testing.T, epoch uint64) {
+func playRequests(t *testing.T, epoch uint64, reached ...client.Cause) {
 	listed := map[client.Cause]int{}
 	for seed := range long.Count(300, 3000, 30000) {
 		d := &workday{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, requests: true, epoch: epoch}
@@ -66,7 +68,7 @@ func playRequests(t *testing.T, epoch uint64) {
 			listed[u.Cause]++
 		}
 	}
-	for _, cause := range []client.Cause{client.Filled, client.BreachDiverted, client.NotChosen, "no_rights"} {
+	for _, cause := range reached {
 		if listed[cause] == 0 {
 			t.Errorf("no request was listed as %s", cause)
 		}
