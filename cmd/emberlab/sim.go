@@ -41,13 +41,14 @@ type simCmd struct {
 	Receipts  bool   `help:"Keep the camps' logs far behind their results, and slice their replays finely."`
 	NoFloods  bool   `help:"With --receipts: no camp defers any, so each view must show all that have come."`
 	Mixed     bool   `help:"Let each seed pick among the flags above. Any 10,080 seeds in a row have every combination."`
+	Agency    bool   `help:"Have clients use incidents, attributes, duty limits, a tracker's rights and told."`
 	Plans     bool   `help:"Make some of the writes plans, with alternatives and conditions."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
 	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summaries as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Trucks: c.Trucks, Receipts: c.Receipts, NoFloods: c.NoFloods, Mixed: c.Mixed, Plans: c.Plans, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Trucks: c.Trucks, Receipts: c.Receipts, NoFloods: c.NoFloods, Mixed: c.Mixed, Plans: c.Plans, Agency: c.Agency, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return traceSeed(c.From, opts)
@@ -135,7 +136,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
 		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas),
 		fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--holds=", c.Holds), fmt.Sprint("--rebuild=", c.Rebuild), fmt.Sprint("--owners=", c.Owners), fmt.Sprint("--seasons=", c.Seasons),
-		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--receipts=", c.Receipts), fmt.Sprint("--no-floods=", c.NoFloods), fmt.Sprint("--offices=", c.Offices), fmt.Sprint("--trucks=", c.Trucks), fmt.Sprint("--mixed=", c.Mixed), fmt.Sprint("--plans=", c.Plans))
+		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--receipts=", c.Receipts), fmt.Sprint("--no-floods=", c.NoFloods), fmt.Sprint("--offices=", c.Offices), fmt.Sprint("--trucks=", c.Trucks), fmt.Sprint("--mixed=", c.Mixed), fmt.Sprint("--plans=", c.Plans), fmt.Sprint("--agency=", c.Agency))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()

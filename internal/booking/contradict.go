@@ -32,7 +32,7 @@ func (r *Request) contradicts(res *state.Result) bool {
 		return false
 	case r.Op.books() != (res.Outcome == state.Booked):
 		return true
-	case slices.ContainsFunc(res.Effects, r.describesOtherwise):
+	case r.Describes != slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return e.Kind == state.PutAttributes }):
 		return true
 	case res.Cause == state.CauseSuperseded: // a later write has cut its slots short
 		return !r.Op.IsStep() || res.Booking() != r.Booking
@@ -41,10 +41,6 @@ func (r *Request) contradicts(res *state.Result) bool {
 		return edit && cmp.Or(res.Booking(), r.Booking) != r.Booking || !edit && r.Op != Upgrade && len(r.Marks) == 0 && r.Op != Archive
 	}
 	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[r.Op].couldGive(r, &e) })
-}
-
-func (r *Request) describesOtherwise(e state.Effect) bool {
-	return e.Kind == state.PutAttributes && (!r.Describes || e.Note != string(r.Resource.Attributes))
 }
 
 // couldNotLeave reports whether an effect of a rejection is that of another request. A rejected book leaves a row with its

@@ -72,9 +72,7 @@ func (m *merge) overLimit(slot state.Slot) bool {
 	}
 	displaced, worked := m.displacedBy(slot)
 	reach := d.read(r, slot.Resource, span, req.self(), displaced)
-	if req.Op == Amend {
-		worked = req.retains(m.held, m.before)
-	}
+	d.add(slot.Resource, m.kept...)
 	d.add(slot.Resource, slot)
 	d.add(slot.Resource, m.slots...)
 	d.add(slot.Resource, worked...)

@@ -161,7 +161,7 @@ func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span sta
 	}
 	var granted []state.Slot
 	for _, s := range wanted {
-		if !slices.ContainsFunc(granted, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
+		if !slices.ContainsFunc(granted, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}, slices.Concat(without(held, leaves), granted)) {
 			granted = append(granted, s)
 		} else {
 			leaves = append(before(leaves, s.Start), since(leaves, s.End)...)

@@ -206,7 +206,7 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 	claim.Shown.Slots = without(before(shown, min(cut, req.believed(req.firstMade()))), slices.Concat(held, req.forgone))
 	for _, s := range claim.Shown.Slots {
 		relieved := slices.ContainsFunc(without(without(row.Slots, req.Shown.Slots), shown), func(o state.Slot) bool { return o.Overlaps(s.Window) })
-		if !relieved && !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
+		if !relieved && !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}, held) {
 			held = joined(held, s)
 		}
 	}

@@ -24,6 +24,9 @@ func (m *merge) refill(r state.Reader, req *Request, res *state.Result) {
 	open.Needs = slices.DeleteFunc(append(needs, req.Needs...), func(n Need) bool { return n.End <= cut })
 	open.Shown.Slots = req.shownFrom(shown, cut)
 	setIf(&open.Shown.Cause, state.CauseNone, open.Shown.Cause == state.CausePast)
+	if m.kept = nil; len(r.Limits()) > 0 {
+		m.kept = req.retains(held, r.Season().Before)
+	}
 	m.fillNeeds(r, open, res, held, cut)
 	for i := 0; i <= int(res.Need) && len(open.Needs) > 0; i++ {
 		if req.Needs[i].End <= cut {

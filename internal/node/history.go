@@ -27,7 +27,7 @@ func (n *Node) History(ctx context.Context, s *session.Session, id string, after
 		if one, err = n.Log(ctx, s, bayou.CSN(c-1), 1, true); errors.Is(err, replica.ErrTruncated) {
 			one, err = n.Log(ctx, s, bayou.CSN(c-1), 1, false)
 		}
-		if len(one) == 1 && (one[0].Request == nil || one[0].Request.Op != booking.Seen) {
+		if len(one) == 1 && (one[0].Request == nil || one[0].Request.Op != booking.Seen && one[0].Request.Op != booking.Told) {
 			records = append(records, one[0])
 		}
 	}

@@ -45,9 +45,11 @@ func (a Attributes) Get(name string) string {
 // IsSound reports whether AttributesOf could have made them.
 func (a Attributes) IsSound() bool { return AttributesOf(a.Map()) == a }
 
-func (v *view) putAttributes(resource string, a Attributes) {
+func (v *view) putAttributes(resource string, a Attributes, by Entered) {
 	m := *v.fleet.members[v.fleet.number(resource)]
 	v.sum += entrySum(PutAttributes, m.ID, string(a)) - entrySum(PutAttributes, m.ID, string(m.Attributes))
-	m.Attributes, m.tentative = a, v.tentative || m.tentative
+	if m.Attributes, by.Tentative = a, v.tentative; by.version != "" {
+		m.described = &by
+	}
 	v.rows.putMember(&m)
 }

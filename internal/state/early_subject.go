@@ -79,6 +79,9 @@ func (c *change) subject() uint32 {
 		case OpenWindow:
 			return sum(OpenWindow, "")
 		case PutResource:
+			if slices.ContainsFunc(c.Effects, func(e Effect) bool { return e.Kind == PutAttributes }) {
+				return sum(PutAttributes, e.Resource.ID)
+			}
 			return sum(PutResource, e.Resource.ID)
 		case PutHold:
 			return sum(PutHold, e.Hold.ID)

@@ -29,6 +29,7 @@ type member struct {
 	outage    outage         // while it is out of service
 	windows   []*ServiceWindow
 	holds     []holdRef
+	described *Entered // by the write that has set its attributes, if that is an overlay's
 }
 
 var noMember member
@@ -74,7 +75,7 @@ func (f *fleet) copy(from *fleet) {
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: old.tags, windows: old.windows, holds: old.holds}
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: old.tags, windows: old.windows, holds: old.holds, described: old.described}
 	if len(r.Tags) == 0 || !slices.Equal(r.Tags, old.Tags) {
 		m.tags = lists.intern(r.Tags)
 	}

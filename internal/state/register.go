@@ -167,7 +167,7 @@ func (v *view) putEntry(e *Effect, id string) {
 		}
 		enter(v, &v.register.limits, entered, l)
 	case PutAttributes:
-		v.putAttributes(name, Attributes(row))
+		v.putAttributes(name, Attributes(row), entered)
 	}
 }
 
@@ -210,7 +210,7 @@ func (o *Overlay) entryIsOvertaken(c *change, e *Effect, own record) bool {
 	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == PutLimit && l != nil {
 		return o.follows(l.version, c)
 	} else if n, ok := o.fleet.numbers.find(e.Of); e.Kind == PutAttributes && ok {
-		return o.follows(o.fleet.members[n].putBy, c)
+		return o.fleet.members[n].described != nil && o.follows(o.fleet.members[n].described.version, c)
 	}
 	return own.tookEffect()
 }

@@ -85,7 +85,7 @@ func (t *Telling) file(p Party) *file {
 func (t *Telling) add(p Party, a *answer) {
 	f := t.file(p)
 	a.forgot = a.replaces != nil && a.replaces.Forgot != nil && a.replaces.Forgot(p.Booking)
-	if a.saying == saysSlots && len(a.leaves())+len(t.holds(p)) == 0 && a.entry.Write.Seen == nil && t.differsFromResult(a, possibly) {
+	if a.saying == saysSlots && len(a.leaves())+len(t.holds(p)) == 0 && !isMark(a.entry.Write) && t.differsFromResult(a, possibly) {
 		a.inherits = t.heritage(f)
 	}
 	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.openAnswers(f, possibly)) > openMax {
@@ -98,6 +98,8 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 		t.fileCopy(e, t.record(id), false)
 	} else if e.Write.Seen != nil {
 		t.fileMarks(e)
+	} else if e.Write.Told != nil && e.Result.Outcome == client.Applied {
+		t.fileTold(e)
 	}
 	t.fileSteps(e)
 	t.tellOthers(e)
@@ -253,14 +255,48 @@ func (t *Telling) fileMarks(e *client.Entry) {
 		}
 		a.doubtful = slices.Contains(t.outdated, c.Mark)
 		t.add(p, a)
-		// The labels that it showed may not have stood. A change doesn't show the note, so that can't be compared.
-		if b := t.record(c.Booking); seen.Relabels != nil && len(a.slots) > 0 && len(t.holds(p)) > 0 {
-			if waited, noted := seen.Relabels(c.Booking); waited && (noted || c.Crew != b.crew || c.Incident != b.incident) {
-				t.add(p, &answer{name: a.name, entry: e, saying: saysUnknown, slots: a.slots, doubtful: true, byResult: true, ofLabels: true})
-			}
+		t.addUndoneLabels(p, a, c, seen)
+	}
+}
+
+// addUndoneLabels is for a mark whose labels may not have stood. A change doesn't show the note, so that can't be compared.
+func (t *Telling) addUndoneLabels(p Party, a *answer, c client.Change, seen seenList) {
+	if b := t.record(c.Booking); seen.Relabels != nil && len(a.slots) > 0 && len(t.holds(p)) > 0 {
+		if waited, noted := seen.Relabels(c.Booking); waited && (noted || c.Crew != b.crew || c.Incident != b.incident) {
+			t.add(p, &answer{name: a.name, entry: a.entry, saying: saysUnknown, slots: a.slots, doubtful: true, byResult: true, ofLabels: true})
 		}
 	}
 }
+
+// fileTold makes each mark of a told an answer to its owner, which replaces none.
+func (t *Telling) fileTold(e *client.Entry) {
+	seen := t.seens[seenID{e.Write.ID, authorOf(e).Name}]
+	for _, c := range seen.changes {
+		p, b := Party{c.Booking, c.Owner}, t.record(c.Booking)
+		a := &answer{name: e.Position, entry: e, slots: t.shownTo(&client.Entry{Shown: &client.Shown{Slots: c.Now}}), byResult: true}
+		if a.doubtful = b.owner != p.Name || b.status == noBooking; c.Kind == client.ChangeArchived { // the log may have no notice for that name
+			a.inherits, a.doubtful = []*answer{{entry: e, slots: t.holds(p)}}, true
+		}
+		t.add(p, a)
+		t.addUndoneLabels(p, a, c, seen)
+	}
+}
+
+// WasTold reports whether a dispatcher has told a name of the slots that it holds, and no answer since then says anything else.
+func (t *Telling) WasTold(p Party) (told bool) {
+	f := t.file(p)
+	for _, a := range f.answers {
+		if a.entry.Write.Told != nil && a.saying == saysSlots && (same(a.slots, t.holds(p)) || a.inherits != nil) {
+			seen := t.seens[seenID{a.entry.Write.ID, authorOf(a.entry).Name}]
+			told = told || !slices.ContainsFunc(t.openAnswers(f, surely), func(o *answer) bool {
+				return o.saying == saysUnknown && !seen.had(o.entry) && (seen.Has == nil || !seen.Has(o.name))
+			})
+		}
+	}
+	return told
+}
+
+func isMark(w *client.Write) bool { return w.Seen != nil || w.Told != nil }
 
 // outdatedMarks lists those of a seen whose replica may have answered an edit of the booking since it gave the mark.
 func (t *Telling) outdatedMarks(e *client.Entry) (marks []string) {
@@ -269,7 +305,7 @@ func (t *Telling) outdatedMarks(e *client.Entry) (marks []string) {
 	}
 	seen := t.seens[seenID{e.Write.ID, authorOf(e).Name}]
 	since := func(o *answer) bool {
-		return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && (o.name.Stream == e.Stream || o.name.Stream == seen.Stream) && !seen.had(o.entry)
+		return !isMark(o.entry.Write) && o.entry.Write.Book == nil && o.saying == saysSlots && (o.name.Stream == e.Stream || o.name.Stream == seen.Stream) && !seen.had(o.entry)
 	}
 	for _, c := range seen.changes {
 		if slices.ContainsFunc(t.file(Party{c.Booking, authorOf(e).Name}).answers, since) {
@@ -397,11 +433,11 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && misleads(a.leaves(), now, b.status == diverted || b.status == cancelled || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
+		case a.saying == saysSlots && misleads(a.leaves(), now, b.status == diverted || b.status == cancelled || c == surely && isMark(w) && t.isArchived(b)): // a camp shows no archived slots
 			return fmt.Sprintf("%v is open, and says other slots", a)
-		case w.Seen == nil && t.differsFromResult(a, c):
+		case !isMark(w) && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)
-		case w.Seen == nil && w.Book == nil && slices.ContainsFunc(f.answers, another):
+		case !isMark(w) && w.Book == nil && slices.ContainsFunc(f.answers, another):
 			return fmt.Sprintf("%v is open, and its edit has another answer", a)
 		case t.isRevoked(by) && (c == possibly || slices.ContainsFunc(f.answers, func(o *answer) bool { return !o.doubtful && a.replacesAnswer(o, surely) })):
 			return fmt.Sprintf("%v is open, and was given to an author since revoked", a)

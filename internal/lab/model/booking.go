@@ -15,7 +15,7 @@ const (
 )
 
 // slotCauses are those of a write whose needs could not be filled. The last says that no time was left.
-var slotCauses = []client.Cause{"held", "out_of_service", "unknown_resource", "own_need", "none_nearby", client.OnHold, "too_costly", client.Past}
+var slotCauses = []client.Cause{"held", "out_of_service", "unknown_resource", "own_need", "none_nearby", client.OnHold, client.OverLimit, "too_costly", client.Past}
 
 type status uint8
 

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"regexp"
+	"strconv"
 	"sync"
 
 	"cel.dev/cel-go/cel"
@@ -15,6 +17,8 @@ var conditionEnv = sync.OnceValue(func() *cel.Env {
 		cel.Variable("lon", cel.DoubleType),
 		cel.Variable("in_service", cel.BoolType),
 		cel.Variable("distance_km", cel.DoubleType),
+		cel.Variable("text", cel.MapType(cel.StringType, cel.StringType)),
+		cel.Variable("number", cel.MapType(cel.StringType, cel.DynType)),
 		cel.CrossTypeNumericComparisons(true),
 	)
 	if err != nil {
@@ -28,17 +32,27 @@ var conditionEnv = sync.OnceValue(func() *cel.Env {
 // distance_km, so give it only cheap conditions that don't hang on a metre.
 type conditions map[string]cel.Program
 
+// The model knows an attribute as a number only if a comparison with one follows it.
+var asNumber, asText = regexp.MustCompile(`attrs\.(\w+)( *[<>=!]+ *\d)`), regexp.MustCompile(`attrs\.(\w+)`)
+
 // holds is false on any error, which fails the candidate.
 func (c conditions) holds(where string, r candidate) bool {
 	program, known := c[where]
 	if !known {
-		program = compile(conditionEnv(), where)
+		program = compile(conditionEnv(), asText.ReplaceAllString(asNumber.ReplaceAllString(where, "number.$1$2"), `(has(text.$1) ? text.$1 : "")`))
 		c[where] = program
 	}
 	if program == nil {
 		return false
 	}
+	numbers := map[string]float64{}
+	for name, text := range r.Attributes {
+		if n, err := strconv.ParseFloat(text, 64); err == nil {
+			numbers[name] = n
+		}
+	}
 	value, _, err := program.Eval(map[string]any{
+		"text": r.Attributes, "number": numbers,
 		"id": r.ID, "kind": r.Kind, "tags": r.Tags, "lat": r.Lat, "lon": r.Lon,
 		"in_service": r.InService, "distance_km": r.metres / 1000,
 	})

@@ -133,7 +133,7 @@ func (m *Model) setAside(names []string) map[string][]slot {
 	for _, id := range names {
 		if b := m.records[id]; b != nil && b.slots != nil {
 			aside[id] = m.release(b)
-			m.asker.aside = append(m.asker.aside, aside[id]...)
+			m.asker.aside, m.asker.displaceable = append(m.asker.aside, aside[id]...), append(m.asker.displaceable, aside[id])
 		}
 	}
 	return aside

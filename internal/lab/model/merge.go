@@ -24,6 +24,14 @@ type asker struct {
 	moment  minute
 	cut     minute // an amend's needs are filled from here on
 
+	near *client.Point // the place of its incident, if that is registered
+
+	// These are for duty limits.
+	now              minute
+	unbound, covered bool
+	kept             []slot   // by its booking, whatever its needs get
+	displaceable     [][]slot // of each booking that it may divert
+
 	// Why its needs may stay unfilled.
 	taken, tooLate bool
 }
@@ -32,6 +40,8 @@ func (m *Model) ask(e *client.Entry) {
 	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), places: e.Places, got: e.Result.Slots, moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
 		m.asker.divert = e.Write.Book.Divert
 	}
+	m.asker.near, m.asker.now = m.placeOf(m.incidentOf(e.Write)), minuteOf(e.CommittedAt)
+	m.asker.unbound, m.asker.covered = overrides(e.Write), isCovered(e) && m.isStillCovered(e)
 	m.asker.pending = m.inOwnHold || e.Shown != nil && e.Shown.Outcome == client.Pending
 }
 
@@ -98,6 +108,7 @@ func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 		needs = op.Book.Needs
 	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "" && (op.Amend.Incident == nil || !m.isFilled(&b.booking, *op.Amend.Incident)):
 		needs = op.Amend.Needs
+		m.asker.kept = m.retained(e, b.slots)
 		defer m.claim(b, m.release(b))
 	}
 	wanted, kept := m.wanted(needs), m.shownTo(e)
@@ -203,14 +214,14 @@ func (m *Model) passes(s slot, taken []slot) bool {
 }
 
 func (m *Model) free(s slot, taken []slot) bool {
-	return s.start >= m.open && m.calendars[s.resource].free(s.window) && !slices.ContainsFunc(taken, s.clashes) && !m.onHold(s)
+	return s.start >= m.open && m.calendars[s.resource].free(s.window) && !slices.ContainsFunc(taken, s.clashes) && !m.onHold(s) && m.withinLimits(s, taken)
 }
 
 // search lists the resources that may count as the nearest to pass. It is
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
-	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
-	if f.Near != nil || m.asker.doubt == noDoubt {
+	found, certain = m.searchFrom(cmp.Or(f.Near, m.asker.near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
+	if f.Near != nil || m.asker.near != nil || m.asker.doubt == noDoubt {
 		return found, certain
 	}
 	now, known := m.fleet.get(need.Resource)

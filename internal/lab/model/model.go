@@ -40,9 +40,11 @@ type Model struct {
 	unread    map[string]bool   // names that have sent marks of which the model has not been told
 	clients   map[string]string // the name that each belongs to
 	holds     map[string]*hold
-	downtimes map[string][]downtime // by resource
-	withdrawn map[string]uint64     // by resource: the commit that last took it out of service altogether
-	sighted   map[string]int64      // by resource: the latest at of a move
+	downtimes map[string][]downtime          // by resource
+	withdrawn map[string]uint64              // by resource: the commit that last took it out of service altogether
+	sighted   map[string]int64               // by resource: the latest at of a move
+	incidents map[string]*client.PutIncident // by folded name
+	limits    map[string]*client.PutLimit
 
 	numbered  map[string][]*record // the books that have given each request number
 	wants     map[ownedRequest]want
@@ -113,6 +115,8 @@ func New() *Model {
 		downtimes: map[string][]downtime{},
 		withdrawn: map[string]uint64{},
 		sighted:   map[string]int64{},
+		incidents: map[string]*client.PutIncident{},
+		limits:    map[string]*client.PutLimit{},
 		numbered:  map[string][]*record{},
 		wants:     map[ownedRequest]want{},
 	}
@@ -341,6 +345,10 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 		return m.put(e)
 	case w.Move != nil:
 		return m.move(e)
+	case w.PutIncident != nil:
+		return m.putIncident(e)
+	case w.PutLimit != nil:
+		return m.putLimit(e)
 	case w.PutHold != nil:
 		return m.putHold(e)
 	case w.SwitchHold != nil:
@@ -353,7 +361,7 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.Seen != nil:
 		m.acknowledge(by.Name, w.Seen.Marks)
-	case w.Upgrade != nil: // it changes no booking
+	case w.Upgrade != nil, w.Told != nil: // it changes no booking
 	default:
 		applied = false
 	}

@@ -20,6 +20,8 @@ const (
 	ofBooking topic = iota
 	ofResource
 	ofHold
+	ofIncident
+	ofLimit
 )
 
 // parts are the fields of a subject.
@@ -36,6 +38,7 @@ const (
 	kindPart
 	tagsPart
 	servicePart
+	attributesPart
 	termsPart
 	shortenedPart // what an amend loses to a release
 	undatedPart   // the position, as a write that doesn't say when has set it

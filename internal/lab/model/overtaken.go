@@ -195,7 +195,7 @@ func (m *Model) spliced(e *client.Entry, held, shown []slot, span window) []slot
 	}
 	var granted []slot
 	for _, s := range wanted {
-		if m.passes(s, granted) {
+		if m.asker.kept = without(held, leaves); m.passes(s, granted) {
 			granted = append(granted, s)
 		} else {
 			leaves = slices.Concat(before(leaves, s.start), since(leaves, s.end))

@@ -140,6 +140,7 @@ func (m *Model) amendWays(e *client.Entry, held []slot) [][]slot {
 	needs, cut := e.Write.Amend.Needs, m.changesFrom(e)
 	open := slices.DeleteFunc(slices.Clone(needs), func(n client.Need) bool { return minuteOf(n.End) <= cut })
 	m.asker.shown, m.asker.cut, m.asker.moment = m.shownFrom(e, cut), cut, max(m.asker.moment, cut)
+	m.asker.kept = m.retained(e, held)
 	ways := [][]slot{{}}
 	if len(open) > 0 {
 		ways = m.ways(e, open, held)

@@ -46,6 +46,7 @@ func (m *Model) newQueries() *cel.Env {
 		}),
 		query("free", 3, cel.BoolType, func(args []string) ref.Val {
 			m.asker.shown = []slot{{resource: m.fleet.spelling(args[0]), window: windowIn(args[1:])}} // so that its own site's hold is open
+			m.asker.unbound = true
 			return types.Bool(m.passes(m.asker.shown[0], nil))
 		}),
 		query("units", 4, cel.IntType, func(args []string) ref.Val { return types.Int(m.units(args[0], args[1], windowIn(args[2:]))) }),

@@ -16,9 +16,11 @@ var administrator = client.Author{Rights: "admin"}
 // hasRights reports whether a token is of the sort that a write takes.
 func (m *Model) hasRights(by client.Author, w *client.Write) bool {
 	switch {
-	case w.Revoke != nil, w.SwitchHold != nil, w.Archive != nil:
+	case by.Rights == "track":
+		return w.Move != nil
+	case w.Revoke != nil, w.SwitchHold != nil, w.Archive != nil, w.PutLimit != nil:
 		return by.Rights == "admin"
-	case w.PutResource != nil, w.Move != nil, w.OutOfService != nil, w.PutHold != nil,
+	case w.PutResource != nil, w.Move != nil, w.OutOfService != nil, w.PutHold != nil, w.PutIncident != nil, w.Told != nil, overrides(w),
 		w.Book != nil && (len(w.Book.Divert) > 0 || w.Book.For != ""), w.Amend != nil && w.Amend.For != "",
 		w.Book != nil && m.isAnothersNextID(by, w.Book.Request),
 		w.Cancel != nil && m.record(w.Cancel.Booking).down != "":

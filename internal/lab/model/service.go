@@ -14,6 +14,7 @@ func (m *Model) put(e *client.Entry) verdict {
 	for name, part := range map[string]parts{"position": positionPart, "kind": kindPart, "tags": tagsPart, "in_service": servicePart} {
 		asked |= part.when(!slices.Contains(e.Write.Leave, name))
 	}
+	asked |= attributesPart.when(r.Attributes != nil)
 	sets := asked &^ m.overtaken(about, e, asked)
 	if sets == 0 {
 		return rejected(client.Superseded)
@@ -25,6 +26,9 @@ func (m *Model) put(e *client.Entry) verdict {
 		}
 		if sets&kindPart == 0 {
 			r.Kind = old.Kind
+		}
+		if sets&attributesPart == 0 {
+			r.Attributes = old.Attributes
 		}
 		if sets&tagsPart == 0 {
 			r.Tags = old.Tags

@@ -225,7 +225,7 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 func (m *Model) firstChoices(e *client.Entry, needs []client.Need) []client.Need {
 	firsts := slices.Clone(needs)
 	for i, n := range needs {
-		near := m.askedAt(e.Places, n.Resource)
+		near := cmp.Or(m.placeOf(m.incidentOf(e.Write)), m.askedAt(e.Places, n.Resource))
 		if j := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Near != nil }); j >= 0 {
 			near = n.Else[j].Near
 		}
@@ -326,7 +326,7 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 func (m *Model) wantDiverted(b *record, lost []slot, again bool) {
 	key, as := m.keyOf(&b.booking, b.labels), listedAs(b, client.BreachDiverted)
 	for _, s := range lost {
-		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Else: placed(m.askedAt(nil, s.resource))})
+		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Else: placed(cmp.Or(m.placeOf(b.incident), m.askedAt(nil, s.resource)))})
 	}
 	if w := m.wants[key]; again && w.reaches(m.open) {
 		first := slices.MinFunc(w.Needs, func(a, b client.Need) int { return a.Start.Compare(b.Start) })
@@ -361,8 +361,17 @@ func (m *Model) Unfilled(now time.Time) (list []client.Unfilled) {
 			firsts[key.request] = &w
 		}
 	}
-	for _, w := range slices.SortedFunc(maps.Values(firsts), (*want).compare) {
-		list = append(list, w.asListed())
+	inOrder := func(a, b *want) int {
+		_, first := m.priorityOf(a.Incident)
+		if _, second := m.priorityOf(b.Incident); a.Urgent == b.Urgent && first != second {
+			return cmp.Compare(first, second)
+		}
+		return a.compare(b)
+	}
+	for _, w := range slices.SortedFunc(maps.Values(firsts), inOrder) {
+		u := w.asListed()
+		u.Priority, _ = m.priorityOf(u.Incident)
+		list = append(list, u)
 	}
 	return list
 }

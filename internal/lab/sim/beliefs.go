@@ -179,6 +179,9 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 				o.unseen = append(o.unseen, p.asListed(&listed[i], view))
 			}
 		}
+		if w.requests.agency && w.oneIn(4) {
+			o.radio()
+		}
 	}
 	o.checkBeliefs(p, reader)
 }
@@ -308,7 +311,9 @@ func (l *ledger) noteLostWrites() {
 				note(part.Booking, part.Replaces)
 			}
 			for _, m := range part.Marks {
-				note(m.Booking, m.Replaces)
+				if part.Op == booking.Seen {
+					note(m.Booking, m.Replaces)
+				}
 			}
 		}
 	}

@@ -126,6 +126,8 @@ func (c *crew) compose() (subs []sent) {
 		c.bulk -= size
 	} else if w.squatted != nil && w.oneIn(4) {
 		return []sent{w.squat()}
+	} else if w.requests.agency && w.oneIn(30) {
+		return []sent{w.requests.track(c.nextID())}
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
 	} else if w.oneIn(40) {

@@ -270,6 +270,9 @@ func (l *ledger) partBuildsOn(later, r *booking.Step) bool {
 }
 
 func hasRights(r *booking.Request) bool {
+	if r.By.Rights == state.Track {
+		return r.Op == booking.Move
+	}
 	least, _ := r.LeastRights()
 	return max(r.By.Rights, state.Crew) >= least
 }
@@ -481,6 +484,10 @@ func (l *ledger) count(e *entry, w authored, before snapshot) {
 		"releases that left time":           w.Release != nil && len(e.slots) > 0,
 		"requests that were filled already": e.cause == state.CauseFilled,
 		"moves superseded":                  w.Move != nil && e.cause == state.CauseSuperseded,
+		"needs over a duty limit":           e.cause == state.CauseOverLimit,
+		"duty limits overridden":            booked && r.Override != "",
+		"searches from an incident alone":   booked && r.AtIncident,
+		"moves of a tracker":                r.By.Rights == state.Track && e.outcome == state.Applied,
 		"express copies declined":           e.outcome == state.Declined,
 	} {
 		if met {

@@ -37,6 +37,7 @@ type requests struct {
 	hours     int      // that those cover
 	movers    bool     // see Options
 	plans     bool     // likewise
+	agency    bool     // likewise
 	crews     []string // for whom dispatchers book
 	hasFleet  bool     // it has committed, so a resource keeps its id however a put spells it
 	lastWords lastWords
@@ -99,6 +100,9 @@ func (r *requests) invent(id string, hours int) *client.Write {
 	}
 	if r.sites != nil {
 		w = r.dispatch(w)
+	}
+	if r.agency {
+		w = r.withAgency(w)
 	}
 	if revoke := revokeFor(id); revoke != nil {
 		w = &client.Write{ID: id, Revoke: revoke}
@@ -203,6 +207,9 @@ func (r *requests) fleet() (subs []sent) {
 	for n := range fleetSize {
 		id := fmt.Sprintf("fleet:%d", n+1)
 		subs = append(subs, r.submission(&client.Write{ID: id, PutResource: r.place(resourceID(n), true)}))
+	}
+	if r.agency {
+		subs = append(subs, r.agencyRules()...)
 	}
 	return subs
 }

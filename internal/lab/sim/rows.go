@@ -118,7 +118,8 @@ func (l *ledger) checkRows(e *entry, w authored) error {
 	}
 	if want, known := l.model.Resource(w.resource()); known {
 		got, _, _ := l.tables.Resource(want.ID)
-		if got.ID != want.ID || got.Kind != want.Kind || got.InService != want.InService || !slices.Equal(got.Tags, want.Tags) || got.At != state.PointAt(want.Lat, want.Lon) {
+		if got.ID != want.ID || got.Kind != want.Kind || got.InService != want.InService || !slices.Equal(got.Tags, want.Tags) || got.At != state.PointAt(want.Lat, want.Lon) ||
+			got.Attributes != state.AttributesOf(want.Attributes) {
 			return fmt.Errorf("has %s leave the resource %+v, but the model has %+v", w.ID, got, want)
 		}
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	Mixed bool
 	// Plans makes some of all clients' writes plans (plans.go). That makes another run.
 	Plans bool
+	// Agency has clients use incidents, attributes, duty limits and told (agency.go). That makes another run, and Mixed leaves it as it is.
+	Agency bool
 	// Offices puts the voters in two offices, which fail whole (offices.go). That makes another run.
 	Offices bool
 	// Trucks has lone replicas in place of camps, and so no arbiters. That makes another run. It rules out Offices and Holds.
@@ -135,7 +137,7 @@ func newWorld(seed uint64, opts Options) *world {
 	}
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)
-	w.requests.movers, w.requests.plans = opts.Movers, opts.Plans
+	w.requests.movers, w.requests.plans, w.requests.agency = opts.Movers, opts.Plans, opts.Agency
 	w.ledger = newLedger(w.requests, w.tally, w.trueTime)
 	return w
 }

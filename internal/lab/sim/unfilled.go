@@ -97,7 +97,7 @@ func (w *world) checkRecord() {
 	l, histories := w.ledger, map[string][]uint64{}
 	for _, e := range l.entries {
 		for _, part := range partsAsSent(l.requests.writes[submissionOf(e.Write)].Write) {
-			if e.of(part.ID).outcome >= state.Duplicate || part.Seen != nil {
+			if e.of(part.ID).outcome >= state.Duplicate || part.Seen != nil || part.Told != nil {
 				continue
 			}
 			named := []string{targetOf(part)}
@@ -114,9 +114,12 @@ func (w *world) checkRecord() {
 		if err := l.listsAsModel(p.log().Tables()); err != nil {
 			p.violate("unfilled", "%v", err)
 		}
+		if l.requests.agency {
+			p.checkTellings()
+		}
 	}
 	p := w.voters()[0].process
-	isSeen := func(c uint64) bool { return l.requests.writes[submissionOf(l.entries[c-1].Write)].Seen != nil }
+	isSeen := func(c uint64) bool { return len(requestOf(l.entries[c-1].Write).Marks) > 0 }
 	for _, e := range l.entries {
 		for _, part := range partsOfResult(e.ID, e.result) {
 			if _, isBook := l.tables.Row(part.ID); isBook && p != nil {

@@ -1,0 +1,139 @@
+package model
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"emberline/client"
+)
+
+// This file follows spec/writes.md, "Incidents" and "Duty limits".
+
+const incidentsMax, limitsMax, lowestPriority = 4096, 64, 5
+
+// enter takes a write that sets or removes one row of a table.
+func enter[T any](m *Model, e *client.Entry, about subject, table map[string]T, row T, removes bool, most int) verdict {
+	_, known := table[about.id]
+	switch {
+	case m.overtaken(about, e, termsPart) != 0:
+		return rejected(client.Superseded)
+	case removes:
+		delete(table, about.id)
+	case !known && len(table) == most:
+		return rejected("too_many")
+	default:
+		table[about.id] = row
+	}
+	m.noteEdit(about, e, termsPart)
+	return verdict{outcome: client.Applied}
+}
+
+func (m *Model) putIncident(e *client.Entry) verdict {
+	op := e.Write.PutIncident
+	return enter(m, e, subject{authorOf(e).Name, ofIncident, m.fleet.fold(op.Name)}, m.incidents, op, op.Remove, incidentsMax)
+}
+
+func (m *Model) putLimit(e *client.Entry) verdict {
+	op := e.Write.PutLimit
+	return enter(m, e, subject{authorOf(e).Name, ofLimit, op.ID}, m.limits, op, op.Remove, limitsMax)
+}
+
+// placeOf returns where an incident is, or nil if it is not registered.
+func (m *Model) placeOf(incident string) *client.Point {
+	if i := m.incidents[m.fleet.fold(incident)]; i != nil {
+		return &client.Point{Lat: i.Lat, Lon: i.Lon}
+	}
+	return nil
+}
+
+// incidentOf returns the incident that a book or an amend gives, or else that of its booking.
+func (m *Model) incidentOf(w *client.Write) string {
+	switch {
+	case w.Book != nil:
+		return w.Book.Incident
+	case w.Amend != nil && w.Amend.Incident != nil:
+		return *w.Amend.Incident
+	case m.records[targetOf(w)] != nil:
+		return m.records[targetOf(w)].incident
+	}
+	return ""
+}
+
+// priorityOf returns an incident's priority, and its place in a list.
+func (m *Model) priorityOf(incident string) (priority, place int32) {
+	if i := m.incidents[m.fleet.fold(incident)]; i != nil && i.Priority != 0 {
+		return i.Priority, i.Priority
+	}
+	return 0, lowestPriority + 1
+}
+
+func overrides(w *client.Write) bool {
+	return w.Book != nil && w.Book.Override != "" || w.Amend != nil && w.Amend.Override != ""
+}
+
+// withinLimits reports whether the write at hand may have a slot beside those that it has taken, as far as duty limits go.
+func (m *Model) withinLimits(s slot, taken []slot) bool {
+	a := &m.asker
+	if len(m.limits) == 0 || a.unbound {
+		return true
+	}
+	begun := without(before(a.shown, a.now), a.held) != nil
+	if within([]slot{s}, a.shown) && (a.covered || begun) {
+		return true
+	}
+	own := slices.Concat(taken, []slot{s})
+	added := slices.DeleteFunc(without(since(own, a.now), a.held), func(o slot) bool { return o.resource != s.resource })
+	own = append(own, a.kept...)
+	for _, slots := range a.displaceable {
+		if slices.ContainsFunc(slots, s.clashes) {
+			slots = before(slots, a.now)
+		}
+		own = append(own, slots...)
+	}
+	unit, _ := m.fleet.get(s.resource)
+	for _, id := range slices.Sorted(maps.Keys(m.limits)) {
+		l := m.limits[id]
+		same := func(name string) bool { return m.fleet.fold(name) == m.fleet.fold(l.Kind+l.Tag) }
+		if l.Kind != "" && !same(unit.Kind) || l.Tag != "" && !slices.ContainsFunc(unit.Tags, same) {
+			continue
+		}
+		most, per := minute(math.Round(l.Hours*60)), minute(math.Round(l.InHours*60))
+		if slices.ContainsFunc(added, func(o slot) bool { return m.busiest(o, per, own) > most }) {
+			return false
+		}
+	}
+	return true
+}
+
+// busiest counts the booked minutes in every window of some length that overlaps a slot, and returns the highest count.
+func (m *Model) busiest(s slot, per minute, own []slot) (most minute) {
+	from, to := s.start-per+1, min(s.end, s.start+per)+per-1
+	booked := make([]bool, to-from)
+	mark := func(w window) {
+		for at := max(w.start, from, m.open); at < min(w.end, to); at++ {
+			booked[at-from] = true
+		}
+	}
+	for _, o := range own {
+		if o.resource == s.resource {
+			mark(o.window)
+		}
+	}
+	if c := m.calendars[s.resource]; c != nil {
+		for i := c.after(from); i < len(c.entries) && c.entries[i].start < to; i++ {
+			mark(c.entries[i].window)
+		}
+	}
+	var count minute
+	for i, is := range booked {
+		if is {
+			count++
+		}
+		if i >= int(per) && booked[i-int(per)] {
+			count--
+		}
+		most = max(most, count)
+	}
+	return most
+}
