@@ -1,6 +1,7 @@
 package bayou_test
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ func newSeason(mix string, bookings int) *season {
 func seasonOf(world traffic.Config, bookings int) *season {
 	s := &season{World: traffic.NewWorld(world)}
 	primary := s.replica(1, stopped)
-	for _, w := range append(s.Fleet(), s.History(bookings, 0)...) {
+	for _, w := range slices.Concat(s.Fleet(), s.History(bookings, 0), s.Rules()) {
 		primary.Accept(w.ID, bodyOf(w), noon)
 	}
 	s.history = commitAll(primary, bayou.NewDraft(primary, new(booking.Rules), nil))

@@ -25,6 +25,9 @@ type Telling struct {
 	Outages []uint32
 }
 
+// String keeps a pointer out of the reports of failed checks.
+func (t *Telling) String() string { return "told by " + t.By }
+
 // Row leaves out By and At, which are the result's.
 func (t *Telling) Row() string {
 	b := binary.AppendUvarint(appendSlots(binary.AppendUvarint(nil, uint64(t.Owner)), t.Slots), t.Through)

@@ -70,6 +70,11 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if rules := h.world.Rules(); rules != nil {
+		if err := h.send(ctx, loader, historyPhase, bundle{writes: rules}, nil, time.Minute); err != nil {
+			return err
+		}
+	}
 	if _, err = h.converge(ctx, h.running()); err != nil || len(clones) == 0 {
 		return err
 	}

@@ -153,6 +153,8 @@ func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result
 		return fmt.Errorf("supersedes %s, though its author has made no other put of %s", id, sent.ID)
 	case res.Outcome == state.Rejected:
 		return nil
+	case r.Describes && has(booking.Put) && now.At == was.At && now.Kind == was.Kind && now.InService == was.InService && now.Attributes == sent.Attributes:
+		return nil // a later put has superseded all but its attributes
 	case now.At != sent.At && (now.At != was.At || !put || !has(booking.Move)), put && (now.Kind != sent.Kind || now.InService != sent.InService):
 		return fmt.Errorf("applies %s, which is %+v, and leaves %+v", id, sent, now)
 	}

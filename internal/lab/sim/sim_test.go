@@ -219,6 +219,17 @@ func TestSeedsWithPlans(t *testing.T) {
 	}
 }
 
+func TestSeedsWithAnAgency(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	count, opts := share(2, combinations/2), Options{Agency: true, Owners: true, Holds: true, Plans: true}
+	s := Sweep(1, count, opts)
+	s.reach(t, opts, []string{"needs over a duty limit", "duty limits overridden", "searches from an incident alone", "moves of a tracker", "changes that count as told"})
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --agency --owners --holds --plans --from %d --seeds 1", r.Violation, r.Seed)
+	}
+}
+
 // A put that commits after its session's later move must lose its position, and nothing else.
 func TestSeedsWithMovers(t *testing.T) {
 	t.Parallel()

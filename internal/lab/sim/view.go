@@ -286,5 +286,8 @@ func (p *process) compareChanges(view, plain state.Reader, compared int) {
 // described leaves out what is only for a change's mark, and whether it is final.
 func described(c state.Change) state.Change {
 	c.Answers, c.Head, c.Outages, c.Labelled, c.Tentative = nil, 0, nil, 0, false
+	if c.Told != nil {
+		c.Told.At = 0
+	}
 	return c
 }

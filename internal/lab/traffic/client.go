@@ -222,6 +222,8 @@ func (c *Client) search(wanted resource) client.Fallback {
 	if chance(c.rng, 3) {
 		tags := tagsOf[wanted.kind]
 		f.Where = fmt.Sprintf("%q in tags || !(%q in tags)", tags[c.rng.IntN(2)], oneOf(c.rng, tags[2:]))
+	} else if c.world.habits.agency && chance(c.rng, 20) {
+		f.Where = fmt.Sprint("attrs.gallons >= ", 1000*(1+c.rng.IntN(3)))
 	}
 	return f
 }

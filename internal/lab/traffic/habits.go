@@ -14,6 +14,7 @@ type Habits struct {
 	several, note             int // of the bookings
 	near                      int // of the searches: those that start from where the crew stands
 
+	agency   bool // units have attributes, which some searches test; see also World.Rules
 	anywhere bool // a crew wants a resource at any fire, and not mostly at its own
 	// writesPerDay, if not zero, has everybody book for tomorrow, and a day pass with that many writes.
 	writesPerDay int
@@ -27,6 +28,7 @@ var (
 		// One day of the fleet holds few bookings, so they stand only if tomorrow moves on.
 		"bad-day": badDay(12_000),
 		"one-day": badDay(math.MaxInt),
+		"agency":  {move: 5, cancel: 20, amend: 20, uuid: 5, several: 5, note: 25, near: 5, agency: true},
 		"churn":   {move: 15, cancel: 20, amend: 40, uuid: 5, several: 5, note: 25, near: 5},
 	}
 )

@@ -171,6 +171,7 @@ func (w *World) Fleet() []client.Write {
 	writes := make([]client.Write, len(w.resources))
 	for i, r := range w.resources {
 		writes[i] = client.Write{ID: fmt.Sprintf("fleet-office:%d", i+1), PutResource: r.put(r.at, true)}
+		writes[i].PutResource.Attributes = w.attributesOf(i)
 	}
 	return writes
 }

@@ -1,0 +1,94 @@
+package fill
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// An office has the tenders A, B and C, in a row to the north. It commits an administrator's writes.
+type office struct {
+	*state.Tables
+	t     *testing.T
+	rules booking.Rules
+}
+
+func newOffice(t *testing.T) *office {
+	o := &office{Tables: state.New(), t: t}
+	for i, id := range []string{"A", "B", "C"} {
+		o.do("", booking.Request{Op: booking.Put, Resource: state.Resource{ID: id, Kind: "tender", InService: true, At: state.PointAt(44+float64(i)/10, -121)}})
+	}
+	for name, priority := range map[string]uint8{"High": 1, "Middle": 3, "Low": 5} {
+		o.do("", booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: state.PointAt(44, -121), Priority: priority}})
+	}
+	return o
+}
+
+func (o *office) do(id string, r booking.Request) state.Outcome {
+	n := o.Head() + 1
+	if r.By, r.Accepted = (state.Author{Name: "hq", Rights: state.Admin}), 60; id == "" {
+		id = fmt.Sprint("w:", n)
+	}
+	result, _ := o.rules.Decide(o.Tables, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: n}, ID: id, Body: r.Encode()})
+	if err := o.Apply(n, 1, n, id, result); err != nil {
+		o.t.Fatal(err)
+	}
+	return state.OutcomeOf(result)
+}
+
+func (o *office) book(id, incident, unit string, start, end state.Minute) {
+	o.do(id, booking.Request{Op: booking.Book, Incident: incident, Needs: []booking.Need{{Resource: unit, Window: state.Window{Start: start, End: end}}}})
+}
+
+// expect checks the offers, and that the rules grant each of them and then each diversion as it was proposed.
+func (o *office) expect(want ...string) {
+	o.t.Helper()
+	list, _ := o.Unfilled(state.UnfilledFilter{}, 1, state.Cursor{}, 99)
+	var requests []*state.Unfilled
+	for i := range list {
+		requests = append(requests, &list[i])
+	}
+	offers, _ := Take(o, requests, Terms{Now: 1, WithinM: 100_000}).Offers(o.t.Context())
+	var got []string
+	for i, offer := range offers {
+		line, book := list[i].Booking, booking.Request{Op: booking.Book, Incident: list[i].Incident, Number: list[i].Request}
+		if offer.Divert != nil {
+			line, book.Divert, offer.Parts = fmt.Sprint(line, " diverts ", offer.Divert.Bookings), offer.Divert.Bookings, offer.Divert.Parts
+		}
+		for _, p := range offer.Parts {
+			line, book.Needs = line+" "+p.Unit, append(book.Needs, booking.Need{Resource: p.Unit, Window: p.Need.Window})
+		}
+		if got = append(got, line); len(book.Needs) > 0 && o.do("", book) != state.Booked {
+			o.t.Errorf("the rules refuse %s", line)
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		o.t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestNoOfferPassesADutyLimit(t *testing.T) {
+	o := newOffice(t)
+	o.do("", booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
+	o.book("a", "", "A", 900, 1000)
+	for i := range state.Minute(3) {
+		o.book(fmt.Sprint("late-", i), "", "A", 1000+60*i, 1060+60*i)
+	}
+	o.expect("late-0 B", "late-1 C", "late-2")
+}
+
+func TestPriorityGetsTheFreeUnitAndThenSuggestsDiverts(t *testing.T) {
+	o := newOffice(t)
+	o.book("middle", "Middle", "A", 1000, 1100)
+	o.book("low", "Low", "B", 1000, 1100)
+	o.book("none", "", "A", 1000, 1100)
+	o.book("middle-2", "Middle", "A", 1010, 1100)
+	for i := range 4 {
+		o.book(fmt.Sprint("high-", i), "High", "A", 1020, 1100)
+	}
+	o.expect("high-0 C", "high-1 diverts [low] B", "high-2 diverts [middle] A", "high-3", "middle-2", "none")
+}

@@ -1,0 +1,106 @@
+package warn
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// An office commits an administrator's writes, whose ids are w:1, w:2 and so on.
+type office struct {
+	*state.Tables
+	t     *testing.T
+	rules booking.Rules
+}
+
+func newOffice(t *testing.T) *office {
+	o := &office{Tables: state.New(), t: t}
+	o.do(booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T", Kind: "tender", InService: true}})
+	return o
+}
+
+func (o *office) do(r booking.Request) (id string) {
+	o.t.Helper()
+	n := o.Head() + 1
+	r.By, r.Accepted, id = state.Author{Name: "hq", Rights: state.Admin}, 60, fmt.Sprint("w:", n)
+	result, _ := o.rules.Decide(o.Tables, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: n}, ID: id, Body: r.Encode()})
+	if err := o.Apply(n, 1, n, id, result); err != nil || state.OutcomeOf(result) == state.Rejected {
+		o.t.Fatalf("%s is %v: %v", id, state.OutcomeOf(result), err)
+	}
+	return id
+}
+
+func (o *office) register(name string, lat float64) {
+	o.do(booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: state.PointAt(lat, -121)}})
+}
+
+func (o *office) book(incident string, start, end state.Minute) string {
+	return o.do(booking.Request{Op: booking.Book, Incident: incident, Override: "needed", Needs: []booking.Need{{Resource: "T", Window: state.Window{Start: start, End: end}}}})
+}
+
+func expect(t *testing.T, warnings []Warning, want ...string) {
+	t.Helper()
+	var got []string
+	for _, w := range warnings {
+		got = append(got, fmt.Sprintf("%s %v %d-%d by %d", w.Kind, w.Bookings, w.Start, w.End, w.Excess))
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+var always = state.Window{End: state.MinuteMax}
+
+func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
+	o := newOffice(t)
+	first := o.book("Cedar", 1000, 1100)
+	o.book("oak", 1130, 1200)
+	last := o.book("Cedar", 1267, 1300)
+	expect(t, All(o, always))
+	o.register("Cedar", 44)
+	o.register("Oak", 45) // 111 km, or 66 minutes
+	expect(t, All(o, always), "too_far [w:2 w:3] 1100-1130 by 36")
+	expect(t, OfBooking(o, first), "too_far [w:2 w:3] 1100-1130 by 36")
+	expect(t, OfBooking(o, last))
+	expect(t, All(o, state.Window{Start: 1200, End: 2000}))
+	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: state.Resource{ID: "T", Kind: "tender", Attributes: state.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
+	expect(t, All(o, always))
+}
+
+func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
+	o := newOffice(t)
+	o.do(booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
+	o.book("", 1000, 1060)
+	second := o.book("", 1100, 1170)
+	within := o.book("", 2000, 2100)
+	o.book("", 5000, 5101)
+	expect(t, All(o, always), "over_limit [w:3 w:4] 1000-1300 by 30", "over_limit [w:6] 5000-5300 by 1")
+	expect(t, OfBooking(o, second), "over_limit [w:3 w:4] 1000-1300 by 30")
+	expect(t, OfBooking(o, within))
+	o.do(booking.Request{Op: booking.Cancel, Booking: second})
+	expect(t, All(o, always), "over_limit [w:6] 5000-5300 by 1")
+}
+
+func TestAnUnknownIncidentGetsTheNearestNames(t *testing.T) {
+	o := newOffice(t)
+	if w := OfIncident(o, "Ceder"); w != nil {
+		t.Errorf("an agency without incidents is warned: %v", w.Text)
+	}
+	for _, name := range []string{"Cedar", "Cedar Creek", "Cider", "Pine Gulch"} {
+		o.register(name, 44)
+	}
+	for label, want := range map[string][]string{
+		"Ceder": {"Cedar", "Cider"}, "cedra": {"Cedar"}, "Pine": {"Pine Gulch"}, "Cedar Crek": {"Cedar Creek", "Cedar"}, "Juniper": nil,
+	} {
+		if w := OfIncident(o, label); w == nil || !reflect.DeepEqual(w.Nearest, want) {
+			t.Errorf("%s gets %+v, want %q", label, w, want)
+		}
+	}
+	expect(t, OfBooking(o, o.book("CEDAR  creek", 1000, 1010)))
+	expect(t, OfBooking(o, o.book("", 1010, 1020)))
+	expect(t, OfBooking(o, o.book("Ceder", 1020, 1030)), "unknown_incident [w:8] 0-0 by 0")
+}
