@@ -225,7 +225,7 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 func (m *Model) firstChoices(e *client.Entry, needs []client.Need) []client.Need {
 	firsts := slices.Clone(needs)
 	for i, n := range needs {
-		near := cmp.Or(m.placeOf(m.incidentOf(e.Write)), m.askedAt(e.Places, n.Resource))
+		near := cmp.Or(m.placeOf(m.record(targetOf(e.Write)).incident), m.askedAt(e.Places, n.Resource))
 		if j := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Near != nil }); j >= 0 {
 			near = n.Else[j].Near
 		}

@@ -97,7 +97,7 @@ func (o *owner) radio() {
 	}
 	o.radioed++
 	told := o.unseen[:1+w.IntN(min(len(o.unseen), 4))]
-	write, by := &client.Write{ID: fmt.Sprintf("radio-%s:%d", o.name, o.radioed), Told: new(client.Seen)}, client.Author{Name: "radio", Rights: "dispatcher", Issued: epoch}
+	write, by := &client.Write{ID: fmt.Sprintf("radio-%s:%d", o.name, o.radioed), Told: new(client.Told)}, client.Author{Name: "radio", Rights: "dispatcher", Issued: epoch}
 	for _, change := range told {
 		write.Told.Marks = append(write.Told.Marks, change.Mark)
 	}
