@@ -200,6 +200,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [long-reads](long-reads.md): a list that grows with the data holds up no write; how doubles are found.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [plans](plans.md): a write with its own check and merge is one commit of ordinary steps; how the simulation judges it.
+- [duty-limits](duty-limits.md): judging only the time that a write adds, and what stands all the same.
+- [level-5](level-5.md): incidents, attributes, telling a crew and narrow rights, at no cost until they are used.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
 - [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
 - [filling-after-a-return](filling-after-a-return.md): offers for thousands of requests, one row for a refilled loss, and the index of doubles.
