@@ -75,17 +75,24 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 		if _, closed := u.closed.clash(q.Window); closed || distance > q.reach || !q.suits[q.pool.glances[i].tags] {
 			continue
 		}
-		cost, inWay, load := uint8(state.PriorityMax+1), []string(nil), slices.Clone(u.workload)
+		cost := uint8(state.PriorityMax + 1)
 		for _, c := range u.claims {
 			if c.Overlaps(q.Window) && ended[c.Booking] {
 				cost = 0
 			} else if c.Overlaps(q.Window) {
-				cost, inWay = min(cost, c.standing), append(inWay, c.Booking)
-				load = load.without(state.Window{Start: max(c.Start, q.now), End: c.End})
+				cost = min(cost, c.standing)
 			}
 		}
-		better := best == nil || cost > bestCost || cost == bestCost && distance < least
-		if cost > standing && better && u.allows(load, q.Window) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {
+		if better := best == nil || cost > bestCost || cost == bestCost && distance < least; cost <= standing || !better {
+			continue
+		}
+		inWay, load := []string(nil), slices.Clone(u.workload)
+		for _, c := range u.claims {
+			if c.Overlaps(q.Window) {
+				inWay, load = append(inWay, c.Booking), load.without(state.Window{Start: max(c.Start, q.now), End: c.End})
+			}
+		}
+		if u.allows(load, q.Window) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {
 			best, bookings, bestCost, least = u, inWay, cost, distance
 		}
 	}
