@@ -1,8 +1,6 @@
 package auth
 
 import (
-	"slices"
-
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -19,13 +17,5 @@ type Key struct {
 // word is taken for one, or a thief could have another's key revoked in place of his own.
 type Keys []Key
 
-const keysMax = wire.MembersMax // beyond that, the first to be met are forgotten
-
-// Meet remembers a key, and reports whether it was new.
-func (ks *Keys) Meet(k Key) bool {
-	if slices.Contains(*ks, k) {
-		return false
-	}
-	*ks = append((*ks)[max(len(*ks)+1-keysMax, 0):], k)
-	return true
-}
+// KeysMax is how many are kept. Beyond that, the first to be met are forgotten.
+const KeysMax = wire.MembersMax

@@ -30,6 +30,7 @@ type Transport struct {
 	congestion     string
 	dialer         *net.Dialer
 	proxy          string
+	dialFar        func(ctx context.Context, addr string) (net.Conn, error)
 	quic           quicUse
 
 	mu      sync.Mutex
@@ -44,6 +45,8 @@ type Options struct {
 	// TCPOnly is for a network that passes UDP but slows it down. It is off because elsewhere it
 	// makes a return over a satellite 3 to 10 s longer; see journal/quic.md.
 	TCPOnly bool
+	// Dial, if set, makes the TCP connections that would go by the proxy.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // NewTransport returns a transport.
@@ -52,6 +55,7 @@ func NewTransport(id *trust.Identity, o Options) *Transport {
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		dialer:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion)}, // heartbeats do that job
 		proxy:   o.Proxy,
+		dialFar: o.Dial,
 		quic:    quicUse{off: o.TCPOnly, roundTripMin: quicRoundTripMin},
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}

@@ -177,7 +177,7 @@ func (r *Replica) admitWrites() {
 		take := func() (bayou.Name, int) {
 			fresh, err := next.From.HearWrites(r.db.provable(next.Writes), false)
 			if r.db.keep(fresh); err != nil {
-				r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))
+				r.hangUp(firstLink(r.links.open, func(l *Link) bool { return l.session == next.From }))
 			}
 			return lotOf(fresh)
 		}

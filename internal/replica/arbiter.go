@@ -49,7 +49,7 @@ func (r *Replica) hearArbitration(l *Link, m wire.Arbitration) error {
 }
 
 func (h host) Ask(camp trust.KeyID, msg []byte) {
-	if l := h.links.find(func(l *Link) bool { return l.arbitrates && l.key.ID == camp }); l != nil {
+	if l := h.links.byKey[camp]; l != nil && l.arbitrates {
 		l.session.Send(wire.Arbitration(msg))
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +27,7 @@ func (c *medianClock) unsure() bool {
 		c.read()
 	}
 	witness, _, _ := c.witnessAgainst()
-	return witness != "" || c.disputer() != nil || slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
+	return witness != "" || c.disputer() != nil || c.doubtsAny() && c.Wall().Sub(c.read()) >= clockJumpMin
 }
 
 // disputer returns a linked voter or server whose clock differs from this one or has yet to be heard, while no two have agreed. Either could be the wrong one.
@@ -36,7 +35,7 @@ func (c *medianClock) disputer() (found *Link) {
 	if !c.agreed.IsZero() {
 		return nil
 	}
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		if _, passedOn := l.clock.heard[agreedName]; passedOn {
 			return nil
 		} else if l.key.Role != wire.Laptop && !agree(l.clock.heard[l.key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
@@ -63,7 +62,7 @@ func (c *medianClock) alone() bool {
 // laptopsAt returns the names of the site's laptops whose clocks agree with a time. A laptop may be stolen,
 // so it can only bear a voter's time out or help to make it wait, and never gives it another.
 func (c *medianClock) laptopsAt(zero time.Time) (names []string) {
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		if c.shows(l, zero) {
 			names = append(names, l.key.Name)
 		}
@@ -87,7 +86,7 @@ func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, adv
 	case c.agreed.IsZero() && c.rival != nil && !agree(c.rival.zero, zero) && !c.revocations.Barred().Replica(c.rival.key):
 		return c.rival.key.Name, c.rival.zero.Sub(zero), setOrLink
 	}
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		if l.clock.laptop.IsZero() || c.known.Sub(l.clock.laptop) > agreementMax {
 			continue
 		}

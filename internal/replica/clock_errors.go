@@ -52,12 +52,12 @@ func (c *medianClock) mayMeasure() bool {
 // could follow a pause of the whole machine, which stops both of its clocks and shows only in that no link outlives it.
 func (c *medianClock) measureAll() {
 	checkedAt := time.Duration(-1)
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		if c.shows(l, c.ownThen) || agree(l.clock.heard[l.key.Name], c.ownThen) || agree(l.clock.vouched, c.ownThen) {
 			checkedAt = max(checkedAt, l.peer.HeardAt())
 		}
 	}
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		if c.leaptAt <= l.clock.heardAt && l.clock.heardAt <= checkedAt {
 			c.measure(l)
 		}

@@ -35,11 +35,11 @@ const (
 )
 
 // tellAll tells the time to each link that is due. The agreed time is zero if there is none.
-func (c *medianClock) tellAll(agreed time.Time) {
+func (c *medianClock) tellAll(links []*Link, agreed time.Time) {
 	if c.isVoter() {
 		c.read() // a voter that follows must know the agreed time too
 	}
-	for _, l := range c.links.open {
+	for _, l := range links {
 		every, agreed := clockToldEvery, agreed
 		if c.isVoter() && l.toVoter() {
 			every, agreed = reportEvery, c.agreed
@@ -71,7 +71,7 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 		clocks = append(clocks, wire.Clock{Name: agreedName, Milli: agreed.Add(now).UnixMilli()})
 	}
 	if c.isVoter() && l.toVoter() {
-		for _, server := range c.links.open {
+		for _, server := range c.links.listed {
 			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
 				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
 			}
@@ -87,7 +87,7 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 // time from its site's server. A voter takes no time from a laptop, since there are many and any may be stolen; see laptopsAt.
 func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	c.look()
-	c.heardNews = true
+	c.heardNews, c.kept.good = true, false
 	if c.shows(l, c.ownThen) { // the link has lasted, so any change is at its other end
 		defer c.measure(l)
 	}

@@ -61,7 +61,7 @@ func (r *Replica) hello(l *Link) wire.Hello {
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
 		Claims: r.succession.claims.Sum(), Generation: r.succession.own.Generation,
-		Stream: r.service.signer.Stream(), Cloned: l.cloned,
+		Stream: r.service.signer.Stream(), Cloned: l.cloned, Camps: r.members.dir.CampsSum(),
 	}
 }
 
@@ -118,9 +118,8 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.kind, l.build = r.kindOf(l, hello), hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
-	if r.isVoter() && l.peer.Far() {
-		r.links.fileAsSite(l)
-		l.session.Queued = func() { r.links.touch(l) }
+	if r.isVoter() && l.peer.Far() && r.links.fileAsSite(l) {
+		r.router.Overlook(l.peer)
 	}
 	if l.distant() {
 		l.peer.SetDistant()
@@ -195,7 +194,7 @@ func (r *Replica) followPlan(plan topology.Plan) {
 	for _, name := range plan.Drop {
 		r.hangUp(r.links.named(name, r.members.roster))
 	}
-	for _, l := range slices.Clone(r.links.open) {
+	for _, l := range slices.Clone(r.links.voters) {
 		heardOut := l.session.Answered() || r.Now()-l.peer.Opened >= hearOutMax
 		inUse := l.peer == r.router.Parent() || l.peer == r.router.Source()
 		if l.dialed != nil && heardOut && l.supersededIn(r.members.roster) && !r.router.Lost() && !inUse {

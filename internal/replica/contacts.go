@@ -102,7 +102,7 @@ func (c *contacts) confirmArrivals(log *bayou.Log, ls *links) {
 
 // share tells the other voters which sites this one has heard from.
 func (c *contacts) share(ls *links, now time.Duration) {
-	for _, l := range ls.open {
+	for _, l := range ls.listed {
 		if p := l.peer; l.session.Answered() {
 			c.note(p.Site, contact{at: p.HeardAt(), commit: p.Status().Commit, waiting: p.Status().Waiting, own: true})
 		}
@@ -113,7 +113,7 @@ func (c *contacts) share(ls *links, now time.Duration) {
 			sites = append(sites, wire.Site{Name: name, Commit: last.commit, Waiting: last.waiting, Ago: now - last.at})
 		}
 	}
-	for _, l := range ls.open {
+	for _, l := range ls.voters {
 		if l.inGroup() && len(sites) > 0 {
 			l.session.Send(sites)
 		}

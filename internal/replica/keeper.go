@@ -225,7 +225,7 @@ func (k *keeper) lend() {
 			}
 		}
 	}
-	for _, l := range k.links.open {
+	for _, l := range k.links.listed {
 		if loan != nil && k.lendsTo(l) && !l.isAmong(k.book.Borrowers) {
 			k.book.Borrowers, news = append(k.book.Borrowers, state.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
 		}

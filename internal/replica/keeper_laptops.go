@@ -46,7 +46,7 @@ func (s *steward) reportLaptops() {
 // shareLaptops waits for the census to be saved, or a restart could forget a laptop that has borrowed on this word.
 func (s *steward) shareLaptops() {
 	laptops := sync.OnceValue(s.liveLaptops)
-	for _, l := range s.links.open {
+	for _, l := range s.links.listed {
 		if l.peer.Greeted() && s.census.isSaved() {
 			s.nameLaptops(l, laptops)
 		}

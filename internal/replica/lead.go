@@ -20,8 +20,9 @@ import (
 
 // A lead is what a link has shown of one end being ahead of the other, which is a voter.
 type lead struct {
-	shown   *wire.SealedHead // to the voter, until it has caught up
-	shownAt time.Duration
+	shown    *wire.SealedHead // to the voter, until it has caught up
+	shownAt  time.Duration
+	tickedAt time.Duration // on the awake clock
 
 	// At the voter:
 	agreed  bayou.CSN     // its last commit as the link opened; a peer with another log up to there hangs up
@@ -38,9 +39,11 @@ const (
 	namedCampsMax = 128
 )
 
-// tickLeads lets some time pass.
-func (r *Replica) tickLeads(passed time.Duration) {
-	for _, l := range r.links.open {
+// tickLeads lets time pass for some links.
+func (r *Replica) tickLeads(links []*Link) {
+	for _, l := range links {
+		passed := r.awake - cmp.Or(l.lead.tickedAt, r.awake)
+		l.lead.tickedAt = r.awake
 		switch {
 		case !l.peer.Greeted() || l.toVoter() == r.isVoter():
 		case r.isVoter():

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -40,6 +41,7 @@ type Link struct {
 	// WritesChecked is set by a shell that passes on no writes which fail CheckWrites.
 	WritesChecked bool
 
+	number uint64 // which orders the links of a replica
 	key    auth.Key
 	dialed *topology.Target
 
@@ -119,18 +121,53 @@ func (l *Link) supersededIn(roster commit.Roster) bool {
 	return named && l.toVoter() && holder.Key != l.key.ID
 }
 
-// links are a replica's connections.
+// A linkList is ordered by number, so that a link is found without a look at the rest.
+type linkList []*Link
+
+func (list linkList) place(l *Link) (int, bool) {
+	return slices.BinarySearchFunc(list, l.number, func(o *Link, number uint64) int { return cmp.Compare(o.number, number) })
+}
+
+func (list linkList) has(l *Link) bool {
+	_, found := list.place(l)
+	return found
+}
+
+func (list *linkList) add(l *Link) {
+	if i, found := list.place(l); !found {
+		*list = slices.Insert(*list, i, l)
+	}
+}
+
+func (list *linkList) remove(l *Link) {
+	if i, found := list.place(l); found {
+		*list = slices.Delete(*list, i, i+1)
+	}
+}
+
+// links are a replica's connections. A voter may have thousands to lone replicas, which are in no directory.
+// So its usual steps look only at the listed ones, and its ticks at those and at a few more in turn.
 type links struct {
 	*env
 	wakeLists
-	open     []*Link // in the order they opened
-	voters   []*Link // those of them that lead to voters
-	arriving []*Link // dialed by their peers, which have yet to say Hello
+	open     linkList // in the order they opened
+	voters   linkList // those of them that lead to voters
+	listed   linkList // all but the next
+	unlisted linkList // at a voter, those that laptops of other sites have dialed
+	arriving linkList // dialed by their peers, which have yet to say Hello
 	aside    []*Link
+
+	byName   map[string][]*Link    // the open and the arriving
+	byKey    map[trust.KeyID]*Link // the open
+	numbered uint64
+	changes  uint64 // counts those to listed
+	turn     int    // among the unlisted
 	refused  map[trust.KeyID]time.Duration
 }
 
-func newLinks(e *env) *links { return &links{env: e, refused: map[trust.KeyID]time.Duration{}} }
+func newLinks(e *env) *links {
+	return &links{env: e, byName: map[string][]*Link{}, byKey: map[trust.KeyID]*Link{}, refused: map[trust.KeyID]time.Duration{}}
+}
 
 // arrivingMax leaves room for one peer's overlapping attempts.
 const arrivingMax = 4
@@ -138,8 +175,8 @@ const arrivingMax = 4
 // expect takes a connection that the peer has dialed. It returns an older one to hang up on if
 // that peer holds too many open without a word.
 func (ls *links) expect(l *Link) (surplus *Link) {
-	ls.arriving = append(ls.arriving, l)
-	same := slices.DeleteFunc(slices.Clone(ls.arriving), func(o *Link) bool { return o.key.Name != l.key.Name })
+	ls.enter(l, &ls.arriving)
+	same := slices.DeleteFunc(slices.Clone(ls.byName[l.key.Name]), ls.open.has)
 	if len(same) > arrivingMax {
 		return same[0]
 	}
@@ -148,20 +185,64 @@ func (ls *links) expect(l *Link) (surplus *Link) {
 
 func (ls *links) add(l *Link) {
 	ls.remove(l)
-	if ls.open, ls.nearby = append(ls.open, l), append(ls.nearby, l); l.toVoter() {
-		ls.voters = append(ls.voters, l)
+	if ls.enter(l, &ls.open, &ls.listed, &ls.nearby); l.toVoter() {
+		ls.voters.add(l)
+	}
+	ls.byKey[l.key.ID] = l
+}
+
+func (ls *links) enter(l *Link, lists ...*linkList) {
+	ls.numbered++
+	l.number, ls.byName[l.key.Name] = ls.numbered, append(ls.byName[l.key.Name], l)
+	for _, list := range lists {
+		list.add(l)
 	}
 }
 
-func (ls *links) remove(l *Link) {
-	is := func(o *Link) bool { return o == l }
-	ls.open, ls.arriving, ls.aside = slices.DeleteFunc(ls.open, is), slices.DeleteFunc(ls.arriving, is), slices.DeleteFunc(ls.aside, is)
-	ls.voters = slices.DeleteFunc(ls.voters, is)
-	ls.drop(l)
+// fileAsSite is for a voter's link to another site, once that has said Hello. It reports whether the link is unlisted.
+func (ls *links) fileAsSite(l *Link) (unlisted bool) {
+	ls.nearby.remove(l)
+	ls.sites.add(l)
+	l.inSites, l.session.Queued = true, func() { ls.touch(l) }
+	if unlisted = l.peer.IsLaptop() && l.dialed == nil; unlisted {
+		ls.listed.remove(l)
+		ls.unlisted.add(l)
+	}
+	return unlisted
 }
 
-// find looks at every link, so it is not for a voter's usual steps.
-func (ls *links) find(match func(*Link) bool) *Link { return firstLink(ls.open, match) }
+func (ls *links) remove(l *Link) {
+	if ls.listed.has(l) {
+		ls.changes++
+	}
+	for _, list := range [...]*linkList{&ls.open, &ls.voters, &ls.listed, &ls.unlisted, &ls.arriving, &ls.nearby, &ls.sites} {
+		list.remove(l)
+	}
+	is, name := func(o *Link) bool { return o == l }, l.key.Name
+	if ls.byName[name] = slices.DeleteFunc(ls.byName[name], is); len(ls.byName[name]) == 0 {
+		delete(ls.byName, name)
+	}
+	if ls.byKey[l.key.ID] == l {
+		delete(ls.byKey, l.key.ID)
+	}
+	ls.aside, l.inSites = slices.DeleteFunc(ls.aside, is), false
+}
+
+// An unlisted link has its turn in one of so many plans, but at least unlistedPerPlanMin have theirs in each.
+const plansPerRound, unlistedPerPlanMin = 20, 64
+
+// inTurn returns the links for which a plan is to do what is periodic.
+func (ls *links) inTurn() []*Link {
+	due, n := slices.Clone(ls.listed), len(ls.unlisted)
+	for range min(max(n/plansPerRound+1, unlistedPerPlanMin), n) {
+		ls.turn = (ls.turn + 1) % n
+		due = append(due, ls.unlisted[ls.turn])
+	}
+	return due
+}
+
+// find looks only at the listed links.
+func (ls *links) find(match func(*Link) bool) *Link { return firstLink(ls.listed, match) }
 
 func (ls *links) findVoter(match func(*Link) bool) *Link { return firstLink(ls.voters, match) }
 
@@ -173,7 +254,7 @@ func firstLink(among []*Link, match func(*Link) bool) *Link {
 }
 
 func (ls *links) named(name string, roster commit.Roster) *Link {
-	return ls.find(func(l *Link) bool { return l.key.Name == name && !l.supersededIn(roster) })
+	return firstLink(ls.byName[name], func(l *Link) bool { return ls.open.has(l) && !l.supersededIn(roster) })
 }
 
 func (ls *links) toVoter(v commit.Voter) *Link {
@@ -206,8 +287,8 @@ func (ls *links) refuse(key trust.KeyID) {
 func (ls *links) refuses(key trust.KeyID) bool { return ls.Now() < ls.refused[key] }
 
 func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topology.Link {
-	list := make([]topology.Link, 0, len(ls.open))
-	for _, l := range ls.open {
+	list := make([]topology.Link, 0, len(ls.listed))
+	for _, l := range ls.listed {
 		if !l.supersededIn(roster) { // or else its successor is still to be dialed
 			list = append(list, router.Link(l.peer, l.session.Answered(), ls.Now()))
 		}

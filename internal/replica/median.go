@@ -38,6 +38,13 @@ type medianClock struct {
 
 	heardNews bool // a link has told a time since the momentClock last reckoned
 
+	// kept is the last median. A primary asks for each batch, and the answer changes only with a clock or a link.
+	kept struct {
+		good        bool
+		median, own time.Time
+		changes     uint64 // of the links
+	}
+
 	errors        clockErrors
 	errorsChanged bool // since they were saved
 	// sets counts how often this replica's clock has been seen to be set. setsThen has each neighbour's count when its error was noted.
@@ -83,12 +90,19 @@ func (c *medianClock) doubts(l *Link) bool {
 	return c.leaptAt != 0 && l.clock.heard != nil && l.peer.HeardAt() < c.leaptAt+drainMax
 }
 
+func (c *medianClock) doubtsAny() bool {
+	return c.leaptAt != 0 && slices.ContainsFunc(c.links.listed, c.doubts)
+}
+
 // read returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
 // has that from another, or else goes by its own clock, so that a lone server can't overrule a lone voter.
 func (c *medianClock) read() time.Time {
 	own := c.own()
+	if k := c.kept; k.good && k.changes == c.links.changes && own.Sub(k.own).Abs() < time.Millisecond {
+		return k.median.Add(c.Now())
+	}
 	byName := map[string]time.Time{c.Self.Name: own}
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		for name, zero := range l.clock.heard {
 			if _, known := byName[name]; !known || name == l.key.Name {
 				byName[name] = zero
@@ -107,8 +121,9 @@ func (c *medianClock) read() time.Time {
 			median, borneOut = other, true
 		}
 	}
-	if borneOut && !slices.ContainsFunc(c.links.open, c.doubts) {
+	if c.kept.good = borneOut && !c.doubtsAny(); c.kept.good {
 		c.agreed, c.ownAgreed = median, own
+		c.kept.median, c.kept.own, c.kept.changes = median, own, c.links.changes
 	}
 	return median.Add(c.Now())
 }

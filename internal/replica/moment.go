@@ -92,7 +92,7 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 	byName := map[string]time.Time{c.Self.Name: own}
 	var told time.Time
 	var vouched []time.Time
-	for _, l := range c.links.open {
+	for _, l := range c.links.listed {
 		// What was heard before a leap may have been carried through a suspend. Only a server doesn't tell a voter again.
 		if c.isVoter() && c.doubts(l) || !c.isVoter() && l.clock.heardAt < c.leaptAt {
 			continue
@@ -154,7 +154,7 @@ func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 }
 
 // tick keeps the known time on disk, and tells the time to the links that are due.
-func (c *momentClock) tick(space Space) {
+func (c *momentClock) tick(links []*Link, space Space) {
 	// Two clocks that agree now outweigh two that once did.
 	if c.isVoter() && c.alone() {
 		if zero := c.read().Add(-c.Now()); c.known.Sub(zero) > agreementMax && c.laptopsAt(zero) != nil {
@@ -185,7 +185,7 @@ func (c *momentClock) tick(space Space) {
 	if !sure {
 		agreed = time.Time{}
 	}
-	c.tellAll(agreed)
+	c.tellAll(links, agreed)
 }
 
 // alarm says how wrong this machine's wall clock is, if it is far off.

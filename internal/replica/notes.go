@@ -2,6 +2,8 @@ package replica
 
 import (
 	"encoding/json"
+	"fmt"
+	"time"
 
 	"emberline/internal/store"
 )
@@ -56,6 +58,63 @@ func loadNote(tail *store.Tail, name string, value any) error {
 func saveNote(tail *store.Tail, name string, value any) {
 	note, _ := json.Marshal(value) // strings and numbers always encode
 	tail.SetNote(name, note)
+}
+
+// A listNote is a list that may be too long to save for each new item. Those go into small notes beside it,
+// until they are a quarter of the list or have stopped coming.
+type listNote[T any] struct {
+	tail *store.Tail
+	name string
+
+	added, seen int // small notes: now, and when it last looked
+	lookedAt    time.Duration
+}
+
+const (
+	// A list of up to wholeListMax items is always saved whole, and a longer one once it has not grown for listQuietFor.
+	wholeListMax = 128
+	listQuietFor = 5 * time.Second
+)
+
+func (n *listNote[T]) addition(i int) string { return fmt.Sprint(n.name, "+", i) }
+
+// load returns the list as it was last saved whole, and what has been added. If an earlier release
+// has run since, that may be in the list too, or be older than what the list has.
+func (n *listNote[T]) load(tail *store.Tail, name string) (whole, added []T, err error) {
+	n.tail, n.name = tail, name
+	for err = loadNote(tail, name, &whole); err == nil && tail.Note(n.addition(n.added)) != nil; n.added++ {
+		var items []T
+		err = loadNote(tail, n.addition(n.added), &items)
+		added = append(added, items...)
+	}
+	return whole, added, err
+}
+
+// add saves some items that have just entered a list of some length.
+func (n *listNote[T]) add(length int, whole func() []T, items ...T) {
+	if length <= wholeListMax || n.added >= length/4 {
+		n.save(whole())
+		return
+	}
+	saveNote(n.tail, n.addition(n.added), items)
+	n.added++
+}
+
+func (n *listNote[T]) save(whole []T) {
+	for saveNote(n.tail, n.name, whole); n.added > 0; {
+		n.added--
+		n.tail.DropNote(n.addition(n.added))
+	}
+}
+
+func (n *listNote[T]) saveIfQuiet(now time.Duration, whole func() []T) {
+	if now-n.lookedAt < listQuietFor {
+		return
+	}
+	if n.added > 0 && n.added == n.seen {
+		n.save(whole())
+	}
+	n.seen, n.lookedAt = n.added, now
 }
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.

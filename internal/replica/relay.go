@@ -19,7 +19,7 @@ func (r *Replica) parentLink() *Link {
 	if l := r.links.findVoter(isParent); l != nil || r.router.Parent() == nil {
 		return l
 	}
-	return r.links.find(isParent)
+	return firstLink(r.links.open, isParent)
 }
 
 // pathUp returns the link on which to pass a question on, or nil, and the path that it then has.
@@ -34,7 +34,10 @@ func (r *Replica) pathUp(from *Link, path wire.Path) (*Link, wire.Path) {
 // pathDown is the same for an answer whose path is not empty.
 func (r *Replica) pathDown(path wire.Path) (*Link, wire.Path) {
 	last := len(path) - 1
-	return r.links.find(func(l *Link) bool { return l.key.ID == path[last] && l.peer.Greeted() && !l.session.Crowded() }), path[:last]
+	if l := r.links.byKey[path[last]]; l != nil && l.peer.Greeted() && !l.session.Crowded() {
+		return l, path[:last]
+	}
+	return nil, nil
 }
 
 // receiveOffer answers an offer of writes. A voter leaves that to the primary, since two camps may send to different voters.

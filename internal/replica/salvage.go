@@ -108,11 +108,11 @@ func (r *Replica) takeLate(from *Link) error {
 }
 
 // resumeSalvage takes the late blocks that are needed after all, and lets go of those that the voters have brought.
-func (r *Replica) resumeSalvage() {
+func (r *Replica) resumeSalvage(links []*Link) {
 	if !r.voter.voting() {
 		return
 	}
-	for _, l := range slices.Clone(r.links.open) {
+	for _, l := range links {
 		l.late = slices.DeleteFunc(l.late, func(b lateBlock) bool { return b.last <= r.db.head() })
 		if err := r.blame(l, r.takeLate(l)); err != nil {
 			r.Log.Warn("dropping a link whose commits can't be taken", "peer", l.key.Name, "error", err)

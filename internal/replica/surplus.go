@@ -48,7 +48,7 @@ func (r *Replica) watchSurplus() {
 	hasThem := func(l *Link) bool {
 		return l.toVoter() && l.peer.Status().Commit >= head && (!r.isVoter() || l.site() != r.Self.Site || l.peer.Hops() == 0)
 	}
-	if r.links.find(hasThem) != nil {
+	if r.links.findVoter(hasThem) != nil {
 		r.surplus = surplus{}
 	}
 	if !r.surplus.lasts() {

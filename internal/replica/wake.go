@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -12,29 +11,17 @@ import (
 // long as the rest of a step, and a voter may have thousands of links to sites. So it looks at one of those only
 // when the link has heard or queued a message, when the commit that it waits for has come, and otherwise in its turn.
 type wakeLists struct {
-	nearby  []*Link // looked at after each step: all open links that are not among the sites
-	sites   []*Link // a voter's far links
-	turn    int     // among those
-	touched []*Link // in this step
-	waiting []*Link // sites that have every commit up to offered
+	nearby  linkList // looked at after each step: all open links that are not among the sites
+	sites   linkList // a voter's far links
+	turn    int      // among those
+	touched []*Link  // in this step
+	waiting []*Link  // sites that have every commit up to offered
 	offered bayou.CSN
 }
 
-// A voter looks at each site in one of so many ticks, and in each tick at sitesPerTickMin or more.
-const ticksPerRound, sitesPerTickMin = 5, 8
-
-// fileAsSite moves an open link among the sites.
-func (w *wakeLists) fileAsSite(l *Link) {
-	w.drop(l)
-	w.sites, l.inSites = append(w.sites, l), true
-}
-
-func (w *wakeLists) drop(l *Link) {
-	is := func(o *Link) bool { return o == l }
-	if w.nearby = slices.DeleteFunc(w.nearby, is); l.inSites {
-		w.sites, l.inSites = slices.DeleteFunc(w.sites, is), false
-	}
-}
+// A voter looks at each site in one of ticksPerRound ticks, and in each tick at sitesPerTickMin or more.
+// If that makes more than sitesPerTick, the round takes longer, up to ticksPerRoundMax.
+const ticksPerRound, ticksPerRoundMax, sitesPerTickMin, sitesPerTick = 5, 40, 8, 32
 
 func (w *wakeLists) touch(l *Link) {
 	if l.inSites && !l.awake {
@@ -51,7 +38,8 @@ func (w *wakeLists) await(l *Link) {
 
 // tick gives some sites their turn.
 func (w *wakeLists) tick() {
-	for range min(max(len(w.sites)/ticksPerRound+1, sitesPerTickMin), len(w.sites)) {
+	n := len(w.sites)
+	for range min(max(min(n/ticksPerRound+1, sitesPerTick), n/ticksPerRoundMax, sitesPerTickMin), n) {
 		w.turn = (w.turn + 1) % len(w.sites)
 		w.touch(w.sites[w.turn])
 	}

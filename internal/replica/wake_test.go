@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"emberline/internal/wire"
 )
@@ -49,5 +50,34 @@ func TestASiteIsWokenAtOnceForAMessageOrForTheCommitThatItAwaits(t *testing.T) {
 	g.submit(new(Session), Submission{ID: "desk:1", Body: cancelBody})
 	if g.work(); fmt.Sprint(*woken) != "[1 100]" {
 		t.Errorf("the steps have woken %v sites", *woken)
+	}
+}
+
+// A link without its peer and session makes any step panic that looks at it.
+func TestAVotersUsualStepsLookAtNoMoreSitesWhenItHasMore(t *testing.T) {
+	const inReach = ticksPerRound*sitesPerTick + 2
+	for _, n := range []int{250, 1000} {
+		g, sites, _ := idleSites(t, n, false)
+		g.now += time.Minute
+		g.step(Tick{}) // with the reviews that do look at all, once a second or less often
+		g.links.turn, g.links.wakeLists.turn = 0, 0
+		for _, l := range sites[inReach:] {
+			l.peer, l.session = nil, nil
+		}
+
+		head := g.db.head()
+		g.submit(new(Session), Submission{ID: "desk:1", Body: cancelBody})
+		for range ticksPerRound {
+			g.now += voterTickEvery
+			g.step(Tick{})
+			g.work()
+		}
+		truck := sites[0].peer.Member
+		g.say(sites[1], wire.Status{Follow: true, Hops: 2})
+		g.sent(sites[1])
+		g.drop(sites[1])
+		if again := g.greeted(truck); !sites[0].closed || len(g.sent(again)) == 0 || g.db.head() == head {
+			t.Errorf("among %d sites, the steps have not done their work", n)
+		}
 	}
 }

@@ -92,4 +92,5 @@ func (d *Directory) Doubt() {
 	for i := range d.members {
 		d.members[i].Since = 0
 	}
+	d.campsSum = 0
 }

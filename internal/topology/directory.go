@@ -2,6 +2,9 @@ package topology
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"emberline/internal/wire"
@@ -17,6 +20,8 @@ type Directory struct {
 	members []wire.Member // by rank, without self
 	rumours []wire.Member
 	anchors []wire.Member
+
+	campsSum uint64 // or zero if it is to be worked out again
 
 	seats []string // the commit group's names; nil until they are known
 	// An outsider is a voter that is not in the group. Its name may be a member's by now,
@@ -45,6 +50,9 @@ func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
 // Self returns this replica's own record.
 func (d *Directory) Self() wire.Member { return d.self }
 
+// Len returns how many others it has facts about.
+func (d *Directory) Len() int { return len(d.members) }
+
 // All returns every record that is a fact, with this replica's own unless it has yielded its name.
 func (d *Directory) All() []wire.Member {
 	if d.outsider && d.rival.Name != "" {
@@ -70,7 +78,7 @@ func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	}
 	if len(news) > 0 {
 		slices.SortFunc(d.members, byRank)
-		d.rumours = slices.DeleteFunc(d.rumours, d.settles)
+		d.rumours, d.campsSum = slices.DeleteFunc(d.rumours, d.settles), 0
 	}
 	return news
 }
@@ -98,8 +106,21 @@ func (d *Directory) outbid() bool {
 	if d.outsider || d.rival.Name == "" || d.rival.Since < d.self.Since {
 		return false
 	}
-	d.self.Since = d.rival.Since + 1
+	d.self.Since, d.campsSum = d.rival.Since+1, 0
 	return true
+}
+
+// CampsSum stands for the facts about camp servers. Two replicas that have the same needn't send each other those.
+func (d *Directory) CampsSum() uint64 {
+	if d.campsSum == 0 {
+		camps, hash := slices.DeleteFunc(d.All(), func(m wire.Member) bool { return m.Role != wire.Camp }), sha256.New()
+		slices.SortFunc(camps, byRank)
+		for _, m := range camps {
+			fmt.Fprintf(hash, "%q%q%q%d", m.Name, m.Site, m.Addr, m.Since)
+		}
+		d.campsSum = binary.BigEndian.Uint64(hash.Sum(nil))
+	}
+	return d.campsSum
 }
 
 // SiteOf returns where the named replica is, or "".

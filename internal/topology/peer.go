@@ -19,7 +19,8 @@ type Peer struct {
 	// Silence, if set, returns for how long the peer has certainly sent nothing, not even a part of a message.
 	Silence func() time.Duration
 
-	linked          bool // the router has it
+	number          uint64 // which orders the router's peers
+	linked          bool   // the router has it
 	greeted         bool
 	answered        bool          // its first Status has come, which follows its Hello
 	far             bool          // bytes are dear and slow on the link

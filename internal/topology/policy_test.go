@@ -253,3 +253,37 @@ func TestALaptopThatSeesAnOutageBehindAHubThatClaimsAWayDialsItsSeeds(t *testing
 		}
 	}
 }
+
+func TestATruckThatHasLostThePrimaryDialsFewCampsAndFindsTheOneThatRelays(t *testing.T) {
+	truck := wire.Member{Name: "truck", Site: "truck", Role: wire.Laptop}
+	for _, camps := range []int{10, 200} {
+		members := slices.Clone(everybody[:3])
+		for i := range camps {
+			name := fmt.Sprint("server-", i)
+			members = append(members, wire.Member{Name: name, Site: fmt.Sprint("camp-", i), Addr: name, Role: wire.Camp})
+		}
+		search := func(long time.Duration, answer bool) (dials int, dialed map[string]bool) {
+			p := NewPolicy(NewDirectory(truck, members), nil, rand.New(rand.NewPCG(1, 1)), 0)
+			var links []Link
+			dialed = map[string]bool{}
+			for now := tick; now < long; now += tick {
+				plan := p.Plan(now, now, links)
+				links = slices.DeleteFunc(links, func(l Link) bool { return slices.Contains(plan.Drop, l.Peer.Name) })
+				for _, target := range plan.Dial {
+					if m := members[indexOf(members, target.Addr)]; !isVoter(m) {
+						if dials, dialed[m.Name] = dials+1, true; answer {
+							links = append(links, Link{Peer: m, Dialed: true, Known: true, Opened: now, Hops: NoRoute})
+						}
+					}
+				}
+			}
+			return dials, dialed
+		}
+		if dials, dialed := search(searchAfter+time.Duration(camps)*time.Second, false); len(dialed) != camps || dials > camps {
+			t.Errorf("where none answers, it has tried %d of %d camps in %d dials", len(dialed), camps, dials)
+		}
+		if dials, _ := search(10*time.Minute, true); dials < 8 || dials > 20 {
+			t.Errorf("where %d camps answer that have no way, it has dialed %d times in ten minutes", camps, dials)
+		}
+	}
+}

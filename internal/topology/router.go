@@ -23,8 +23,10 @@ type Router struct {
 	diary *slog.Logger
 
 	peers          []*Peer // in the order that their links opened
+	watched        []*Peer // the same, but for those that it overlooks
 	voters         []*Peer // those of them that are voters
-	lookAround     bool    // the next choice is to consider all peers; see Choose
+	numbered       uint64
+	lookAround     bool // the next choice is to consider all peers; see Choose
 	parent, source *Peer
 	slack          time.Duration // as of the last Needs
 	fedAt          time.Duration // when a commit last came, or no peer claimed to have one
@@ -101,9 +103,30 @@ func NewRouter(dir *Directory, log Log, diary *slog.Logger, now time.Duration) *
 // Add takes a peer whose link has opened.
 func (r *Router) Add(p *Peer, now time.Duration) {
 	p.backedOff = r.backedOff(p.Key, now)
-	if r.peers, p.linked = append(r.peers, p), true; isVoter(p.Member) {
+	r.numbered++
+	p.number, p.linked = r.numbered, true
+	if r.peers, r.watched = append(r.peers, p), append(r.watched, p); isVoter(p.Member) {
 		r.voters = append(r.voters, p)
 	}
+}
+
+// Overlook says that a peer is one of thousands, which a voter uses only if it must take commits from anybody.
+// The router then spends no time on it, until it has cause to keep an account of it.
+func (r *Router) Overlook(p *Peer) {
+	if r.accounts[p.Key] == nil {
+		r.watched = without(r.watched, p)
+	}
+}
+
+func placeOf(peers []*Peer, p *Peer) (int, bool) {
+	return slices.BinarySearchFunc(peers, p.number, func(o *Peer, number uint64) int { return cmp.Compare(o.number, number) })
+}
+
+func without(peers []*Peer, p *Peer) []*Peer {
+	if i, found := placeOf(peers, p); found {
+		return slices.Delete(peers, i, i+1)
+	}
+	return peers
 }
 
 // Surplus reports whether a connection out of the site has come too late to be of use. Dials overlap,
@@ -121,8 +144,7 @@ func (r *Router) Surplus(p *Peer, now time.Duration) bool {
 
 // Remove forgets a peer whose link has ended.
 func (r *Router) Remove(p *Peer) {
-	is := func(o *Peer) bool { return o == p }
-	r.peers, r.voters, p.linked = slices.DeleteFunc(r.peers, is), slices.DeleteFunc(r.voters, is), false
+	r.peers, r.watched, r.voters, p.linked = without(r.peers, p), without(r.watched, p), without(r.voters, p), false
 	if r.parent == p {
 		r.parent = nil
 	}
@@ -189,11 +211,13 @@ func (r *Router) Horizon(commitsFlow bool) bayou.CSN {
 
 // Choose picks the parent and the source. It reports whether the primary came in reach, or went.
 //
-// It is called at every step, and a voter may have thousands of sites. Those are its way only as a last resort,
+// It is called at every step, and a voter may have many camps. Those are its way only as a last resort,
 // so between calls of Judge it considers only the voters, and the parent that it has.
 func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	peers, usable := r.peers, make([]*Peer, 0, 8)
-	if needs.VotersOnly && !r.lookAround {
+	if needs.VotersOnly && r.lookAround {
+		peers = r.watched
+	} else if needs.VotersOnly {
 		if peers = r.voters; r.parent != nil && !isVoter(r.parent.Member) {
 			peers = append(slices.Clip(peers), r.parent)
 		}
@@ -262,7 +286,7 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	}
 	returnedAt := p.heardAt - p.upFor // a link that has outlived a cut counts as new
 	works := p.upFor >= holdDown && now-p.heardAt < steadyGapMax
-	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
+	return slices.ContainsFunc(r.watched, func(o *Peer) bool {
 		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || !works) // see progress.go
 		return isHub(o) && (now-returnedAt < holdDown+p.roundTrip+r.slack || onTrial)
 	})
@@ -282,7 +306,7 @@ func (r *Router) Bypasses(p *Peer, now time.Duration, backlog bool) bool {
 func (r *Router) noteKeptIn(now time.Duration) {
 	r.keptIn = slices.DeleteFunc(r.keptIn, r.log.IsCommitted)
 	idleWay := func(p *Peer) bool { return p.hasWay() && r.HeldDown(p, now) }
-	if len(r.keptIn) == 0 && r.parent == nil && slices.ContainsFunc(r.peers, idleWay) {
+	if len(r.keptIn) == 0 && r.parent == nil && slices.ContainsFunc(r.watched, idleWay) {
 		r.keptIn, r.keptInAt = r.log.Tips(), now
 	}
 }

@@ -25,6 +25,10 @@ const (
 	searchTakes      = 10 * time.Second
 	// searchedMax bounds the dials in that time, since a thief can make members up.
 	searchedMax = 64
+
+	// There may be thousands of lone replicas, which all lose the primary at once. So each tries one camp in loneSearchEvery.
+	// After a camp that has no way either, it waits for visitEveryHub, and then twice as long each time, up to lonePauseMax.
+	loneSearchEvery, lonePauseMax = time.Second, time.Minute
 )
 
 // A search is a hub's way through the other sites in an outage.
@@ -33,6 +37,7 @@ type search struct {
 	turn       int
 	next       time.Duration
 	quickUntil time.Duration
+	pause      time.Duration // a lone replica's last
 }
 
 // visitAnybody is for a replica whose hub does the searching.
@@ -63,12 +68,16 @@ func (s *planning) searchSites() {
 	c := &s.search
 	if c.answered == nil {
 		c.answered, c.next, c.turn = map[string]bool{}, s.now, s.rand.IntN(membersMax)
-		c.quickUntil = s.now + firstSearchTakes
+		c.quickUntil, c.pause = s.now+firstSearchTakes, 0
+	}
+	if s.dir.self.Lone() {
+		s.searchAlone()
+		return
 	}
 	for _, l := range s.links {
 		c.answered[l.Peer.Name] = l.Known && (l.Hops == NoRoute || l.Full)
 	}
-	others := s.dir.where(func(m wire.Member) bool { return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site })
+	others := s.dir.where(s.isSearched)
 	for c.next = max(c.next, s.now-firstSearchTakes); len(others) > 0 && c.next <= s.now; c.turn++ {
 		takes := searchTakes
 		if c.next < c.quickUntil {
@@ -82,5 +91,29 @@ func (s *planning) searchSites() {
 	if s.now >= s.nextVisit {
 		inReach := slices.DeleteFunc(others, func(m wire.Member) bool { return !c.answered[m.Name] })
 		delete(c.answered, s.visitOne(inReach, visitEveryHub))
+	}
+}
+
+func (s *planning) isSearched(m wire.Member) bool {
+	return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site
+}
+
+// searchAlone tries the same others, but slowly. Any camp that it reaches searches quickly itself, and will relay for it once that has found a way.
+func (s *planning) searchAlone() {
+	c := &s.search
+	for _, l := range s.links {
+		if l.Known && l.Dialed && s.isSearched(l.Peer) && !c.answered[l.Peer.Name] {
+			c.pause = min(max(2*c.pause, visitEveryHub), lonePauseMax)
+			c.answered[l.Peer.Name], c.next = true, s.now+c.pause/2+time.Duration(s.rand.Int64N(int64(c.pause)))
+		}
+	}
+	if s.now < c.next {
+		return
+	}
+	c.next, c.turn = s.now+loneSearchEvery, c.turn+1
+	if others := s.dir.where(s.isSearched); len(others) > 0 {
+		m := others[c.turn%len(others)]
+		delete(c.answered, m.Name)
+		s.dial(m, 0)
 	}
 }

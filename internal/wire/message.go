@@ -91,6 +91,9 @@ type Hello struct {
 	Claims     uint64     `cbor:"10,keyasint,omitempty"`
 	Generation Generation `cbor:"11,keyasint,omitempty"` // of a voter's machine
 
+	// Camps stands for the sender's records of camp servers. If the receiver's differs, it sends all of its own.
+	Camps uint64 `cbor:"13,keyasint,omitempty"`
+
 	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
 	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
 

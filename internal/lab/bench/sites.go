@@ -19,13 +19,13 @@ type SitesOptions struct {
 	Options
 
 	Voters     int           `placeholder:"N" help:"Voters, instead of the size's."`
-	Sites      int           `default:"2000" help:"Stand-ins for trucks. Each takes seven open files."`
+	Sites      int           `default:"2000" help:"Stand-ins for trucks. Each takes two open files."`
 	Steady     time.Duration `default:"20s" help:"How long to time steady traffic."`
 	Kill       string        `default:"primary" enum:"primary,follower,none" help:"The voter whose office loses power: ${enum}."`
 	Dark       int           `default:"900000" help:"Writes that are made while all trucks are dark. With 0 they never are."`
 	Idle       time.Duration `default:"24s" help:"How long to count bytes while nobody writes."`
 	OfficeMbit int64         `default:"1000" help:"Cap each office's link at so many Mbit/s."`
-	QUIC       bool          `name:"quic" help:"Link by QUIC, as real trucks do. Each stand-in then takes sixteen open files."`
+	QUIC       bool          `name:"quic" help:"Link by QUIC, as real trucks do. Each stand-in then takes about twenty open files."`
 	Profiled   string        `default:"steady" enum:"linking,steady,dark" help:"The part that --profile covers: ${enum}."`
 	Cores      []string      `sep:"none" placeholder:"CPUS" help:"Confine the primary to these processors, such as 0-3. Repeat it for each other voter, and last for emberlab. Needs taskset."`
 }
@@ -136,8 +136,8 @@ func (s *sitesRun) enrol(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	crowd.QUIC, s.witness = s.variant.QUIC, new(standIn)
-	if s.trucks, err = s.newStandIns(crowd, s.variant.Sites+1, true, &s.harness.link); err != nil {
+	s.witness = new(standIn)
+	if s.trucks, err = s.newStandIns(crowd, s.variant.Sites+1, true, &s.harness.link, s.variant.QUIC); err != nil {
 		return err
 	}
 	s.trucks, s.away = s.trucks[:s.variant.Sites], s.trucks[s.variant.Sites]

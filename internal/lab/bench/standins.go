@@ -14,6 +14,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/standin"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/peer"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -63,20 +64,23 @@ func (h *harness) newCrowd() (*standin.Crowd, error) {
 	return standin.NewCrowd(authority, h.token, voters, h.world.Fleet(), h.started)
 }
 
-// newStandIns enrols trucks or camps. They dial directly unless they are given a link.
-func (h *harness) newStandIns(crowd *standin.Crowd, count int, lone bool, over *link.Profile) (sites []*standIn, err error) {
+// newStandIns enrols trucks or camps. They dial directly unless they are given a link, which QUIC needs.
+func (h *harness) newStandIns(crowd *standin.Crowd, count int, lone bool, over *link.Profile, quic bool) (sites []*standIn, err error) {
 	for i := range count {
-		name, proxy := fmt.Sprint("camp-", i+1), ""
+		name, network := fmt.Sprint("camp-", i+1), peer.Options{TCPOnly: !quic}
 		if lone {
 			name = fmt.Sprint("truck-", i+1)
 		}
-		if over != nil {
-			if proxy, err = h.lab.(*cluster.Cluster).AddCamp(name, *over); err != nil {
-				return nil, err
-			}
+		if lab := h.lab.(*cluster.Cluster); quic {
+			network.Proxy, err = lab.AddCamp(name, *over)
+		} else if over != nil {
+			network.Dial, err = lab.AddDialingCamp(name, *over)
+		}
+		if err != nil {
+			return nil, err
 		}
 		s := &standIn{ledger: &h.ledger, listed: &replica{Replica: cluster.Replica{Name: name, Site: name}}, requests: h.world.NewClient(i % campsOfOffices)}
-		if s.Site, err = crowd.NewSite(name, lone, proxy); err != nil {
+		if s.Site, err = crowd.NewSite(name, lone, network); err != nil {
 			return nil, err
 		}
 		sites = append(sites, s)

@@ -119,7 +119,7 @@ func (v *votersRun) enrol(context.Context) error {
 	}
 	crowd, err := v.newCrowd()
 	if err == nil {
-		v.sites, err = v.newStandIns(crowd, v.variant.Sites, false, camp)
+		v.sites, err = v.newStandIns(crowd, v.variant.Sites, false, camp, false)
 	}
 	return err
 }

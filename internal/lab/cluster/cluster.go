@@ -91,6 +91,11 @@ func (c *Cluster) AddCamp(site string, p link.Profile) (proxy string, err error)
 	return c.lab.network.AddSite(site, link.Camp, p)
 }
 
+// AddDialingCamp is AddCamp for a site that is played in this process, and needs no UDP.
+func (c *Cluster) AddDialingCamp(site string, p link.Profile) (link.Dialer, error) {
+	return c.lab.network.AddDialingSite(site, p)
+}
+
 // Cut silently drops everything between a site and the rest.
 func (c *Cluster) Cut(site string) error { return c.order(command{Verb: verbCut, Site: site}) }
 

@@ -78,6 +78,16 @@ func (n *Network) serve(client *net.TCPConn, from *site) {
 		return
 	}
 
+	relayBothWays(ctx, client, server, out)
+}
+
+// An end is one of the two connections that a relay joins.
+type end interface {
+	net.Conn
+	CloseWrite() error
+}
+
+func relayBothWays(ctx context.Context, client, server end, out path) {
 	var both sync.WaitGroup
 	if out.to == from {
 		both.Go(func() { relayUnshaped(server, client) })
@@ -138,14 +148,14 @@ func waitsUntil(client net.Conn, t time.Time) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func relayUnshaped(dst, src *net.TCPConn) {
+func relayUnshaped(dst, src end) {
 	// However the copy ends, the other side is told that no more will come.
 	_, _ = io.Copy(dst, src)
 	_ = dst.CloseWrite()
 }
 
 // relay runs a flow against the clock until it has delivered src's close, or dst is gone.
-func relay(ctx context.Context, dst, src *net.TCPConn, f *flow) {
+func relay(ctx context.Context, dst, src end, f *flow) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	packets := make(chan packet)
@@ -175,7 +185,7 @@ func relay(ctx context.Context, dst, src *net.TCPConn, f *flow) {
 }
 
 // deliver writes what has arrived and reports whether the flow goes on.
-func deliver(dst *net.TCPConn, f *flow) bool {
+func deliver(dst end, f *flow) bool {
 	for {
 		p, ok := f.arrival(time.Now())
 		if !ok {
@@ -192,10 +202,10 @@ func deliver(dst *net.TCPConn, f *flow) bool {
 }
 
 // readPackets ends with an empty packet, whether src closed or was reset.
-func readPackets(ctx context.Context, src *net.TCPConn, p path, packets chan<- packet) {
-	buffer := make([]byte, packetBytesMax)
+func readPackets(ctx context.Context, src end, p path, packets chan<- packet) {
+	buffer := make([]byte, segmentBytes) // it grows with use, since there may be thousands
 	for {
-		n, _ := src.Read(buffer[:p.packetBytes()]) // a socket returns bytes or an error, never both
+		n, _ := src.Read(buffer[:min(len(buffer), p.packetBytes())]) // a socket returns bytes or an error, never both
 		select {
 		case <-ctx.Done():
 			return
@@ -203,6 +213,8 @@ func readPackets(ctx context.Context, src *net.TCPConn, p path, packets chan<- p
 		}
 		if n == 0 {
 			return
+		} else if n == len(buffer) && n < p.packetBytes() {
+			buffer = make([]byte, p.packetBytes())
 		}
 	}
 }

@@ -26,8 +26,6 @@ import (
 
 // A Crowd is what some stand-ins have in common.
 type Crowd struct {
-	QUIC bool // links may use it, which takes twice the open files
-
 	authority *trust.Authority
 	token     string
 	voters    []wire.Member
@@ -90,8 +88,8 @@ type arrival struct {
 	commit bayou.CSN
 }
 
-// NewSite enrols a truck's lone replica, or else a camp's server. It dials through the proxy, if there is one.
-func (c *Crowd) NewSite(name string, lone bool, proxy string) (*Site, error) {
+// NewSite enrols a truck's lone replica, or else a camp's server.
+func (c *Crowd) NewSite(name string, lone bool, network peer.Options) (*Site, error) {
 	subject, role := trust.Subject{Name: name + "-server", Role: trust.Camp, Site: name}, wire.Camp
 	if lone {
 		subject, role = trust.Subject{Name: name, Role: trust.Laptop}, wire.Laptop
@@ -107,14 +105,14 @@ func (c *Crowd) NewSite(name string, lone bool, proxy string) (*Site, error) {
 	c.sites++
 	return &Site{
 		Name: name, crowd: c, self: wire.Member{Name: subject.Name, Site: name, Role: role, Addr: "127.0.0.1:1", Since: 1}, id: id,
-		transport: peer.NewTransport(id, peer.Options{Proxy: proxy, TCPOnly: !c.QUIC}), desk: c.desks[c.sites%len(c.desks)],
+		transport: peer.NewTransport(id, network), desk: c.desks[c.sites%len(c.desks)],
 		author: id.Author(access), signer: origin.NewSigner(origin.NotaryOf(id), 1, false), receipts: map[bayou.CSN]time.Duration{},
 	}, nil
 }
 
 // NewWitness returns a site that writes nothing, and decodes the log for the rest. Without one that runs, they can't tell their own commits.
 func (c *Crowd) NewWitness() (*Site, error) {
-	s, err := c.NewSite("witness", true, "")
+	s, err := c.NewSite("witness", true, peer.Options{TCPOnly: true})
 	if err == nil {
 		s.witness = true
 	}
