@@ -145,8 +145,8 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 	defer cancel()
 	if local {
 		return t.dialer.DialContext(ctx, "tcp", addr)
-	} else if t.dialFar != nil {
-		return t.dialFar(ctx, addr)
+	} else if t.far != nil {
+		return t.far.DialContext(ctx, "tcp", addr)
 	}
 	var dialer proxy.Dialer = t.dialer
 	if t.proxy != "" {

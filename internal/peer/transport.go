@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/net/proxy"
+
 	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -30,7 +32,7 @@ type Transport struct {
 	congestion     string
 	dialer         *net.Dialer
 	proxy          string
-	dialFar        func(ctx context.Context, addr string) (net.Conn, error)
+	far            proxy.ContextDialer
 	quic           quicUse
 
 	mu      sync.Mutex
@@ -45,8 +47,8 @@ type Options struct {
 	// TCPOnly is for a network that passes UDP but slows it down. It is off because elsewhere it
 	// makes a return over a satellite 3 to 10 s longer; see journal/quic.md.
 	TCPOnly bool
-	// Dial, if set, makes the TCP connections that would go by the proxy.
-	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Far, if set, makes the TCP connections that would go by the proxy.
+	Far proxy.ContextDialer
 }
 
 // NewTransport returns a transport.
@@ -55,7 +57,7 @@ func NewTransport(id *trust.Identity, o Options) *Transport {
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		dialer:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion)}, // heartbeats do that job
 		proxy:   o.Proxy,
-		dialFar: o.Dial,
+		far:     o.Far,
 		quic:    quicUse{off: o.TCPOnly, roundTripMin: quicRoundTripMin},
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}

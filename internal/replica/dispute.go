@@ -132,7 +132,7 @@ func (r *Replica) relayProof(l *Link) {
 }
 
 // tickDispute looks for another log, and ends a dispute in time.
-func (r *Replica) tickDispute(now time.Duration) {
+func (r *Replica) tickDispute(links []*Link, now time.Duration) {
 	r.watchSurplus()
 	switch d := &r.dispute; {
 	case d.With == "":
@@ -143,8 +143,13 @@ func (r *Replica) tickDispute(now time.Duration) {
 		*d = dispute{}
 		r.Tail.DropNote(noteDispute)
 	}
-	for _, l := range r.links.greeted() {
-		if r.dispute.With == "" {
+	if r.dispute.With != "" { // then no link may wait for its turn
+		links = r.links.greeted()
+	}
+	for _, l := range links {
+		if l.closed || !l.peer.Greeted() {
+			continue
+		} else if r.dispute.With == "" {
 			l.comparison.relayed = 0
 		}
 		r.watchAhead(l, now)

@@ -74,7 +74,7 @@ func (h *harness) newStandIns(crowd *standin.Crowd, count int, lone bool, over *
 		if lab := h.lab.(*cluster.Cluster); quic {
 			network.Proxy, err = lab.AddCamp(name, *over)
 		} else if over != nil {
-			network.Dial, err = lab.AddDialingCamp(name, *over)
+			network.Far, err = lab.AddDialingCamp(name, *over)
 		}
 		if err != nil {
 			return nil, err

@@ -92,7 +92,7 @@ func (c *Cluster) AddCamp(site string, p link.Profile) (proxy string, err error)
 }
 
 // AddDialingCamp is AddCamp for a site that is played in this process, and needs no UDP.
-func (c *Cluster) AddDialingCamp(site string, p link.Profile) (link.Dialer, error) {
+func (c *Cluster) AddDialingCamp(site string, p link.Profile) (*link.Dialer, error) {
 	return c.lab.network.AddDialingSite(site, p)
 }
 

@@ -10,11 +10,14 @@ import (
 )
 
 // A Dialer makes TCP connections from a site.
-type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+type Dialer struct {
+	network *Network
+	from    *site
+}
 
 // AddDialingSite creates a camp whose only machine is in this process, and so needs no proxy. Each of its
 // connections takes one open file in place of three.
-func (n *Network) AddDialingSite(name string, p Profile) (Dialer, error) {
+func (n *Network) AddDialingSite(name string, p Profile) (*Dialer, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.sites[name] != nil {
@@ -23,12 +26,14 @@ func (n *Network) AddDialingSite(name string, p Profile) (Dialer, error) {
 	from := &site{kind: Camp}
 	from.setProfile(p)
 	n.sites[name] = from
-	return func(ctx context.Context, addr string) (net.Conn, error) { return n.dial(ctx, from, addr) }, nil
+	return &Dialer{n, from}, nil
 }
 
-func (n *Network) dial(ctx context.Context, from *site, addr string) (net.Conn, error) {
+// DialContext connects to an address that has been placed in a site.
+func (d *Dialer) DialContext(ctx context.Context, _, addr string) (net.Conn, error) {
+	n := d.network
 	target, err := netip.ParseAddrPort(addr)
-	out := path{mu: &n.mu, from: from, to: n.siteOf(target)}
+	out := path{mu: &n.mu, from: d.from, to: n.siteOf(target)}
 	if err != nil || out.to == nil {
 		return nil, fmt.Errorf("%s lies in no site", addr)
 	}

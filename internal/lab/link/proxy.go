@@ -89,7 +89,7 @@ type end interface {
 
 func relayBothWays(ctx context.Context, client, server end, out path) {
 	var both sync.WaitGroup
-	if out.to == from {
+	if out.to == out.from {
 		both.Go(func() { relayUnshaped(server, client) })
 		both.Go(func() { relayUnshaped(client, server) })
 	} else {
