@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"maps"
+	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -26,6 +29,8 @@ const (
 
 	// handshakeHeadStart is how long one handshake with an address keeps others from starting.
 	handshakeHeadStart = 2 * time.Second
+	// crowdedPause is about how long a peer is left alone that has hung up on a handshake.
+	crowdedPause = time.Second
 )
 
 // ErrSurplus means that another attempt at the same address got there first.
@@ -48,6 +53,10 @@ func (t *Transport) DialEagerly(ctx context.Context, addr string) (*Conn, error)
 
 func (t *Transport) dial(ctx context.Context, addr string, local bool, attempt *udp.Attempt) (_ *Conn, err error) {
 	dialed := time.Now()
+	if t.isCrowded(addr, dialed) {
+		attempt.Abandon()
+		return nil, ErrSurplus
+	}
 	raw, err := t.connect(ctx, addr, local)
 	if err != nil {
 		attempt.Abandon()
@@ -71,7 +80,7 @@ func (t *Transport) dial(ctx context.Context, addr string, local bool, attempt *
 		raw.Close()
 		return nil, ErrSurplus
 	}
-	defer func() { t.endHandshake(addr, err == nil) }()
+	defer func() { t.endHandshake(addr, err) }()
 	config := t.outward
 	if local {
 		config = t.client
@@ -174,12 +183,23 @@ func (t *Transport) beginHandshake(addr string, dialed time.Time) bool {
 	return true
 }
 
-func (t *Transport) endHandshake(addr string, well bool) {
+// isCrowded reports whether the peer has just hung up on a handshake, as it does when it has too many.
+func (t *Transport) isCrowded(addr string, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.crowded, func(_ string, until time.Time) bool { return now.After(until) })
+	_, crowded := t.crowded[addr]
+	return crowded
+}
+
+func (t *Transport) endHandshake(addr string, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.shaking, addr)
 	maps.DeleteFunc(t.shaken, func(_ string, at time.Time) bool { return time.Since(at) > patientMax })
-	if well {
+	if err == nil {
 		t.shaken[addr] = time.Now()
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrClosedPipe) || errors.Is(err, syscall.ECONNRESET) {
+		t.crowded[addr] = time.Now().Add(crowdedPause/2 + rand.N(crowdedPause))
 	}
 }

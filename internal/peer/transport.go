@@ -38,6 +38,7 @@ type Transport struct {
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
 	shaken  map[string]time.Time // when one ended well, if lately
+	crowded map[string]time.Time // until when none is to begin
 }
 
 // Options say how to use the network.
@@ -59,7 +60,7 @@ func NewTransport(id *trust.Identity, o Options) *Transport {
 		proxy:   o.Proxy,
 		far:     o.Far,
 		quic:    quicUse{off: o.TCPOnly, roundTripMin: quicRoundTripMin},
-		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
+		shaking: map[string]time.Time{}, shaken: map[string]time.Time{}, crowded: map[string]time.Time{},
 	}
 	if t.outward = t.client; id.Role == trust.Voter {
 		t.server.NextProtos = pacedProtocols()

@@ -177,7 +177,7 @@ func (s *Site) write(ctx context.Context, l *link, messages []wire.Message) {
 	for idle := time.NewTimer(0); ; {
 		messages = append(messages, s.due(l, heartbeat)...)
 		if len(messages) > 0 {
-			if l.conn.Send(l.conn.Encode(sender.ProveAll(messages...))) != nil {
+			if l.conn.Send(s.crowd.encode(l.conn, sender.ProveAll(messages...))) != nil {
 				return
 			}
 			messages = nil
@@ -191,6 +191,15 @@ func (s *Site) write(ctx context.Context, l *link, messages []wire.Message) {
 			return
 		}
 	}
+}
+
+// encode has backlogs take turns. Real sites have a processor each, and here they would hold up the emulated links.
+func (c *Crowd) encode(conn *peer.Conn, messages []wire.Message) []byte {
+	if signed, ok := messages[len(messages)-1].(wire.Signed); ok && len(signed.Writes) > antientropy.FewWritesMax {
+		c.codingCores <- struct{}{}
+		defer func() { <-c.codingCores }()
+	}
+	return conn.Encode(messages)
 }
 
 // due returns what to send next. As a real site does, it sends writes to its source before that has answered.
