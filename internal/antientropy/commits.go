@@ -17,6 +17,7 @@ type Commits struct {
 	// These are set on a far link.
 	reader *chain.Reader
 	due    chain.Due // but for After and UpTo
+	last   bool      // no more are to follow unasked
 }
 
 // Costly reports whether the message will take milliseconds to make and encode, and many
@@ -31,7 +32,7 @@ func (o Outgoing) Rest(last bayou.CSN) Outgoing {
 	if e := o.Excerpt; e != nil && e.after < e.upTo {
 		return Outgoing{Excerpt: e}
 	}
-	if o.Commits == nil || o.Commits.Kind == Group || last <= o.Commits.After || last+chain.ShortMax >= o.Commits.UpTo {
+	if o.Commits == nil || o.Commits.Kind == Group || o.Commits.last || last <= o.Commits.After || last+chain.ShortMax >= o.Commits.UpTo {
 		return Outgoing{}
 	}
 	rest := *o.Commits

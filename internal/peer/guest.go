@@ -30,6 +30,9 @@ func (t *Transport) Admit(guests *Guests) { t.guests = guests }
 func (t *Transport) sortDialer() (config *tls.Config, theirs *offer) {
 	config, theirs = t.server.Clone(), new(offer)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if s, byTCP := hello.Conn.(*socket); byTCP {
+			s.awaitTurn()
+		}
 		theirs.at = time.Now()
 		if t.guests == nil || !slices.Contains(hello.SupportedProtos, t.guests.Protocol) {
 			if theirs.read(hello.SupportedProtos); theirs.common {

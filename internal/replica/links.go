@@ -45,14 +45,15 @@ type Link struct {
 	key    auth.Key
 	dialed *topology.Target
 
-	peer    *topology.Peer
-	session *antientropy.Session
-	kind    antientropy.Kind
-	awake   bool // the shell will step Writable without another Wake
-	inSites bool // it is among wakeLists.sites
-	waits   bool // and among wakeLists.waiting
-	closed  bool
-	cloned  bool // the peer's key is in use on another machine too
+	peer     *topology.Peer
+	session  *antientropy.Session
+	kind     antientropy.Kind
+	awake    bool // the shell will step Writable without another Wake
+	inSites  bool // it is among wakeLists.sites
+	trickles bool // see uplink.go
+	waits    bool // and among wakeLists.waiting
+	closed   bool
+	cloned   bool // the peer's key is in use on another machine too
 
 	after  wire.After // what the next writes must wait for
 	queued int        // parts of messages that wait in the admission
@@ -154,6 +155,7 @@ type links struct {
 	voters   linkList // those of them that lead to voters
 	listed   linkList // all but the next
 	unlisted linkList // at a voter, those that laptops of other sites have dialed
+	fetching linkList // those of the unlisted that have a turn at the uplink; see uplink.go
 	arriving linkList // dialed by their peers, which have yet to say Hello
 	aside    []*Link
 
@@ -215,7 +217,7 @@ func (ls *links) remove(l *Link) {
 	if ls.listed.has(l) {
 		ls.changes++
 	}
-	for _, list := range [...]*linkList{&ls.open, &ls.voters, &ls.listed, &ls.unlisted, &ls.arriving, &ls.nearby, &ls.sites} {
+	for _, list := range [...]*linkList{&ls.open, &ls.voters, &ls.listed, &ls.unlisted, &ls.fetching, &ls.arriving, &ls.nearby, &ls.sites} {
 		list.remove(l)
 	}
 	is, name := func(o *Link) bool { return o == l }, l.key.Name

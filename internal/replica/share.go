@@ -28,6 +28,7 @@ func (r *Replica) shareSites(now time.Duration) {
 		r.Log.Info("this voter lags the others, so its sites are asked to turn to them", "lag", r.sharer.Load().Lag)
 	}
 	if r.sharer.Due(now) {
+		r.reviewTurns()
 		r.sharer.Review(now, r.voter.voting() && r.voter.fed() && !r.router.Lost(), r.fedSites(), others)
 	}
 }
