@@ -52,6 +52,9 @@ const (
 const (
 	// TrickleMax writes of a sender may be under way without room in the window. That is some 5,000 a second.
 	TrickleMax = 1000
+	// But all senders together may overdraw it by only overdraftMax, unless one has just fewMax under way.
+	// A thousand trucks that return at once each have no more than a trickle.
+	overdraftMax, fewMax = 4 * TrickleMax, 32
 	// ownBytes may be queued by any sender, whatever the others have.
 	ownBytes = 1 << 20
 	// runMax writes are taken in one go, which takes a few milliseconds.
@@ -116,8 +119,9 @@ func (s *Scheduler[K]) Add(from K, items ...Item) {
 	for _, item := range items {
 		writes += item.Writes
 	}
+	allowed := min(max(s.room+overdraftMax, fewMax), TrickleMax)
 	for _, item := range items {
-		if len(q.items) == 0 && q.underWay+writes <= TrickleMax && item.Weight() != NotNow {
+		if len(q.items) == 0 && q.underWay+writes <= allowed && item.Weight() != NotNow {
 			writes -= item.Writes
 			s.take(q, item)
 			continue
