@@ -119,7 +119,7 @@ func (s *Scheduler[K]) Add(from K, items ...Item) {
 	for _, item := range items {
 		writes += item.Writes
 	}
-	allowed := min(max(s.room+overdraftMax, fewMax), TrickleMax)
+	allowed := min(max(s.room+s.Burst+overdraftMax, fewMax), TrickleMax)
 	for _, item := range items {
 		if len(q.items) == 0 && q.underWay+writes <= allowed && item.Weight() != NotNow {
 			writes -= item.Writes

@@ -248,3 +248,16 @@ func TestWeightsThatAreNoShares(t *testing.T) {
 		t.Errorf("%v have entered", p.held)
 	}
 }
+
+func TestAThousandShortBacklogsWaitLikeOneLongOneAndAFreshWritePassesThem(t *testing.T) {
+	p := newPlant(50_000, 60*ms)
+	for truck := range bayou.Stream(1000) {
+		p.send(truck+1, 300, 1)
+	}
+	if p.send(2000, 1, 1); len(p.undecided) > limits.Floor+overdraftMax+1 || p.held[2000] != 1 {
+		t.Errorf("the primary has %d writes to decide, and %d fresh", len(p.undecided), p.held[2000])
+	}
+	if p.run(8 * time.Second); p.committed[1000] != 300 {
+		t.Errorf("%d of the last truck's writes have committed", p.committed[1000])
+	}
+}
