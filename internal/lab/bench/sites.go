@@ -373,7 +373,10 @@ func (s *sitesRun) timeDark(ctx context.Context) error {
 	s.say("the trucks are dark, and accept %d writes each", perTruck)
 	accepted, elapsed := make(chan error, 1), s.elapsed
 	go func() {
-		accepted <- each(s.trucks, func(truck *standIn) error { return truck.accept(perTruck, elapsed, s.variant.Dark, absence) })
+		accepted <- each(s.trucks, func(truck *standIn) error {
+			defer truck.Prepare()
+			return truck.accept(perTruck, elapsed, s.variant.Dark, absence)
+		})
 	}()
 	missed := feed{what: "missed writes", phase: missedPhase, replicas: s.replicas, count: max(s.variant.Dark-backlogs, 1), beside: backlogs, batch: 10 * missedBatch, admit: s.asCommitted(position)}
 	if err := errors.Join(s.feed(ctx, missed), <-accepted); err != nil {

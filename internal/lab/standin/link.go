@@ -10,7 +10,6 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
-	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/release"
 	"emberline/internal/topology"
@@ -173,14 +172,21 @@ func (s *Site) tell(l *link) wire.Status {
 }
 
 func (s *Site) write(ctx context.Context, l *link, messages []wire.Message) {
-	sender, heartbeat := origin.NewSender(origin.NotaryOf(s.id), s.self.Role, wire.Voter), antientropy.Far.Pace().Heartbeat
+	heartbeat := antientropy.Far.Pace().Heartbeat
+	var up *upload
 	for idle := time.NewTimer(0); ; {
-		messages = append(messages, s.due(l, heartbeat)...)
-		if len(messages) > 0 {
-			if l.conn.Send(s.crowd.encode(l.conn, sender.ProveAll(messages...))) != nil {
+		more, writes := s.due(l, heartbeat)
+		if messages = append(messages, more...); len(messages)+len(writes) > 0 {
+			data := l.conn.Encode(messages)
+			if len(writes) > 0 && up == nil {
+				up = s.takeUpload(l.conn.Version, writes)
+			}
+			if len(writes) > 0 {
+				data = up.append(data, writes)
+			}
+			if messages = nil; l.conn.Send(data) != nil {
 				return
 			}
-			messages = nil
 			continue
 		}
 		idle.Reset(l.toldAt + heartbeat - s.crowd.now())
@@ -193,17 +199,8 @@ func (s *Site) write(ctx context.Context, l *link, messages []wire.Message) {
 	}
 }
 
-// encode has backlogs take turns. Real sites have a processor each, and here they would hold up the emulated links.
-func (c *Crowd) encode(conn *peer.Conn, messages []wire.Message) []byte {
-	if signed, ok := messages[len(messages)-1].(wire.Signed); ok && len(signed.Writes) > antientropy.FewWritesMax {
-		c.codingCores <- struct{}{}
-		defer func() { <-c.codingCores }()
-	}
-	return conn.Encode(messages)
-}
-
 // due returns what to send next. As a real site does, it sends writes to its source before that has answered.
-func (s *Site) due(l *link, heartbeat time.Duration) (messages []wire.Message) {
+func (s *Site) due(l *link, heartbeat time.Duration) (messages []wire.Message, writes wire.Writes) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.status(l) != l.told || s.crowd.now()-l.toldAt >= heartbeat {
@@ -214,12 +211,16 @@ func (s *Site) due(l *link, heartbeat time.Duration) (messages []wire.Message) {
 		l.asked, messages = true, append(messages, wire.Ask{Names: []bayou.Name{{Stream: s.signer.Stream(), Seq: uint64(s.final)}}})
 	}
 	if (l.peer == s.router.Parent() || source && !l.answered) && s.waiting() > 0 {
-		rest := s.writes[min(max(l.sent, s.final), len(s.writes)):]
-		if batch := rest[:min(len(rest), antientropy.OfferQuota.Writes)]; len(batch) > 0 {
-			l.sent, messages = int(batch[len(batch)-1].Seq), append(messages, wire.Writes(batch))
+		if writes = s.batchAfter(l.sent); len(writes) > 0 {
+			l.sent = int(writes[len(writes)-1].Seq)
 		}
 	}
-	return messages
+	return messages, writes
+}
+
+func (s *Site) batchAfter(sent int) wire.Writes {
+	rest := s.writes[min(max(sent, s.final), len(s.writes)):]
+	return rest[:min(len(rest), antientropy.OfferQuota.Writes)]
 }
 
 func (s *Site) read(l *link) {

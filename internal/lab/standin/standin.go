@@ -26,13 +26,12 @@ import (
 
 // A Crowd is what some stand-ins have in common.
 type Crowd struct {
-	authority   *trust.Authority
-	token       string
-	voters      []wire.Member
-	began       time.Time
-	desks       []*desk
-	sites       int
-	codingCores chan struct{} // a semaphore
+	authority *trust.Authority
+	token     string
+	voters    []wire.Member
+	began     time.Time
+	desks     []*desk
+	sites     int
 
 	// commits has those of each stream's writes, as far as a witness has read them.
 	mu      sync.RWMutex
@@ -42,7 +41,6 @@ type Crowd struct {
 // NewCrowd returns one whose writes are made with an access token, and are about a fleet. Its times count from began.
 func NewCrowd(authority *trust.Authority, token string, voters []wire.Member, fleet []client.Write, began time.Time) (*Crowd, error) {
 	c := &Crowd{authority: authority, token: token, voters: voters, began: began, commits: map[bayou.Stream][]bayou.CSN{}}
-	c.codingCores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))
 	for range runtime.GOMAXPROCS(0) {
 		d, err := newDesk(fleet)
 		if err != nil {
@@ -72,6 +70,7 @@ type Site struct {
 
 	mu       sync.Mutex // guards the rest
 	writes   []*bayou.Write
+	prepared *upload
 	final    int // of those, as far as it can know
 	commit   bayou.CSN
 	digest   bayou.Digest
