@@ -58,7 +58,7 @@ func TestAVotersUsualStepsLookAtNoMoreSitesWhenItHasMore(t *testing.T) {
 	const inReach = ticksPerRound*sitesPerTick + 2
 	for _, n := range []int{250, 1000} {
 		g, sites, _ := idleSites(t, n, false)
-		g.now += time.Minute
+		g.now = time.Hour // at which all rounds begin
 		g.step(Tick{}) // with the reviews that do look at all, once a second or less often
 		g.links.turn, g.links.wakeLists.turn = 0, 0
 		for _, l := range sites[inReach:] {
