@@ -59,7 +59,7 @@ func TestAVotersUsualStepsLookAtNoMoreSitesWhenItHasMore(t *testing.T) {
 	for _, n := range []int{250, 1000} {
 		g, sites, _ := idleSites(t, n, false)
 		g.now = time.Hour // at which all rounds begin
-		g.step(Tick{}) // with the reviews that do look at all, once a second or less often
+		g.step(Tick{})    // with the reviews that do look at all, once a second or less often
 		g.links.turn, g.links.wakeLists.turn = 0, 0
 		for _, l := range sites[inReach:] {
 			l.peer, l.session = nil, nil
