@@ -70,9 +70,12 @@ func (sv *Service) refresh(s *session.Session, a *acceptance, w *accepted, answe
 	switch view := sv.db.view; {
 	case answer.Commit != 0:
 	case sv.commitOf(w.id) != 0, view.IsCommitted(w.copy) && a.conflicts.find(w.copy) != 0:
-		final, err := sv.resultOf(view.Committed(), a, w)
-		if err != nil {
-			return err
+		final, found := sv.ownResult(a, w)
+		if !found {
+			var err error
+			if final, err = sv.resultOf(view.Committed(), a, w); err != nil {
+				return err
+			}
 		}
 		// If only the primary can tell whose commit that is, the answer stands. The copy records
 		// it, so its own commit makes a change of any difference.
@@ -118,15 +121,12 @@ func (sv *Service) awaitsReceipts(s *session.Session) bool {
 func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
 	view, seen, w := Committed, session.Session{Commit: s.Commit}, &a.writes[i]
-	if c, e := sv.ownCommit(a, w); c != 0 { // so its request needn't be decoded again
-		if rec, err := describeRequest(sv.db.view.Committed(), c, e, bayou.Request{}, w.request, &sv.decoded); err == nil {
-			rec.Slots = slices.Clone(rec.Slots)
-			if sv.told(s, &rec.Result); c <= sv.db.view.Point().Commit {
-				s.Saw(sv.db.view.Point().Commit)
-				sv.shorten(s)
-			}
-			return rec.Result, nil
+	if own, found := sv.ownResult(a, w); found {
+		if sv.told(s, &own); own.Commit <= sv.db.view.Point().Commit {
+			s.Saw(sv.db.view.Point().Commit)
+			sv.shorten(s)
 		}
+		return own, nil
 	}
 	if sv.commitOf(w.id) != sv.shownFinal(w.id) {
 		view = Tentative
@@ -140,6 +140,17 @@ func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result
 	sv.told(s, &result)
 	sv.shorten(s)
 	return result, err
+}
+
+// ownResult words that of ownCommit, from the request as the client has sent it.
+func (sv *Service) ownResult(a *acceptance, w *accepted) (_ Result, found bool) {
+	c, e := sv.ownCommit(a, w)
+	if c == 0 {
+		return Result{}, false
+	}
+	rec, err := describeRequest(sv.db.view.Committed(), c, e, bayou.Request{}, w.request, &sv.decoded)
+	rec.Slots = slices.Clone(rec.Slots)
+	return rec.Result, err == nil
 }
 
 // ownCommit returns the commit or the receipt of a write's own copy, if that has got the id and no other write has tried to.

@@ -29,9 +29,9 @@ type applying struct {
 const (
 	// shortCommitsMax are applied in any step, which spares a quiet cluster's writes the wait for a job.
 	shortCommitsMax = 128
-	// A run is one turn at the lock, and ends at either of these.
-	runProposalsMax, runTimeMax = 16, 40 * time.Millisecond
-	// Unless a whole run waits, applying rests for so many times as long as the replay after it has taken, or else restMax.
+	// A run is one turn at the lock. It may last so many times as long as the last replay, within these bounds.
+	runPerReplay, runTimeMin, runTimeMax = 8, 20 * time.Millisecond, 150 * time.Millisecond
+	// Unless decodedMax proposals wait, applying rests for so many times as long as the replay after it has taken, or else restMax.
 	restPerReplay, restMax = 12, 400 * time.Millisecond
 )
 
@@ -52,29 +52,35 @@ func (v *voter) noteApplied(commits int, began time.Duration) {
 	}
 }
 
+// replayed returns the time that it has taken to build the view again, since the last proposal was applied.
+func (v *voter) replayed() time.Duration {
+	return v.db.view.Counters().RebuildTime - v.applying.rebuildTime
+}
+
 // concludeApplying starts the next run if it is due. Its job waits until those proposals are decoded, or a step would.
 func (v *voter) concludeApplying() {
 	a := &v.applying
-	rest := min(restPerReplay*(v.db.view.Counters().RebuildTime-a.rebuildTime), restMax)
-	a.taken, a.resting = 0, v.Now() < a.appliedAt+rest && v.group.Unapplied() < runProposalsMax
+	rest := min(restPerReplay*v.replayed(), restMax)
+	a.taken, a.resting = 0, v.Now() < a.appliedAt+rest && v.group.Unapplied() < decodedMax
 	if v.proposals.decodeAhead(&v.out); !a.putOff || a.busy || a.resting {
 		return
 	}
 	a.busy = true
-	run := slices.Clone(v.proposals.list[:min(v.proposals.decoding, runProposalsMax)])
+	steps := min(v.group.Unapplied()+1, decodedMax)
+	run := slices.Clone(v.proposals.list[:min(v.proposals.decoding, steps)])
 	v.out.start(Job{Lane: Applying, Run: func(emit func(Input) bool) error {
 		for _, p := range run {
 			_, _ = p.block()
 		}
-		var began time.Duration
-		for i := range runProposalsMax {
+		var end time.Duration
+		for i := range steps {
 			emit(then(func(*Replica) {
 				if i == 0 {
-					began = v.Now()
+					end = v.Now() + min(max(runPerReplay*v.replayed(), runTimeMin), runTimeMax)
 				}
-				if a.busy = i < runProposalsMax-1; !v.voting() {
+				if a.busy = i < steps-1; !v.voting() {
 					a.putOff = false // the group offers it again once it runs
-				} else if a.putOff && v.Now()-began < runTimeMax {
+				} else if a.putOff && v.Now() < end {
 					a.granted, a.putOff = true, false
 					v.group.Resume()
 					a.granted = false
