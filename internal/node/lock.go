@@ -105,6 +105,7 @@ type callQueue struct {
 
 type queuedCall struct {
 	run  func()
+	came time.Time
 	made chan bool // false if it has become the first instead
 }
 
@@ -116,9 +117,10 @@ func turnEnd(waited time.Duration) time.Time {
 	return time.Now().Add(min(max(waited, turnMin), turnMax))
 }
 
-// do runs f under the lock, after the calls that came before it.
+// do runs f under the lock, after the calls that came before it. The turn goes by how long the first of them has waited in
+// all. So clients who need more than half of the lock get it, at the cost of a flood, which can wait.
 func (q *callQueue) do(l *stepLock, f func()) {
-	call := &queuedCall{f, make(chan bool, 1)}
+	call := &queuedCall{f, time.Now(), make(chan bool, 1)}
 	q.mu.Lock()
 	q.waiting = append(q.waiting, call)
 	first := len(q.waiting) == 1
@@ -127,10 +129,9 @@ func (q *callQueue) do(l *stepLock, f func()) {
 		return
 	}
 
-	asked := time.Now()
 	l.Lock()
 	defer l.Unlock()
-	for end := turnEnd(time.Since(asked)); ; l.runPosted() {
+	for end := turnEnd(time.Since(call.came)); ; l.runPosted() {
 		call.run()
 		call.made <- true
 		if call = q.next(); call == nil {
