@@ -56,7 +56,8 @@ func (s Size) Plus(entries ...Entry) Size {
 // FitsBlock reports whether one block may be so large.
 func (s Size) FitsBlock() bool { return s.Entries <= BlockEntriesMax && s.Bytes <= BlockBytesMax }
 
-func (s Size) fillsSegment() bool { return s.Entries >= BlockEntriesMax || s.Bytes >= segmentBytes }
+// FillsSegment reports whether a segment ends once it is so large.
+func (s Size) FillsSegment() bool { return s.Entries >= BlockEntriesMax || s.Bytes >= segmentBytes }
 
 // A Block is one or more consecutive entries of one segment. It is immutable.
 type Block struct {

@@ -62,7 +62,7 @@ func (v *voter) concludeApplying() {
 	a := &v.applying
 	rest := min(restPerReplay*v.replayed(), restMax)
 	a.taken, a.resting = 0, v.Now() < a.appliedAt+rest && v.group.Unapplied() < decodedMax
-	if v.proposals.decodeAhead(&v.out); !a.putOff || a.busy || a.resting {
+	if v.proposals.decodeAhead(&v.out, v.History); !a.putOff || a.busy || a.resting {
 		return
 	}
 	a.busy = true

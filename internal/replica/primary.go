@@ -143,6 +143,7 @@ func (p *primary) offer(b bayou.Block, packed []byte) Input {
 	if b = packForStore(b); packed == nil {
 		packed = wire.AppendWithRequests(nil, b)
 	}
+	b = p.History.NumberAhead(b)
 	return then(func(*Replica) { p.waiting[b.First] = proposal{packed, func() (bayou.Block, error) { return b, nil }} })
 }
 

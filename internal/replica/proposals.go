@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (f *proposalForm) wantsColumns(b bayou.Block) bool {
 	return len(b.Entries) >= columnsMin && f.columns.Load()
 }
 
-// proposals are those in a voter's part of the group's log that it has yet to apply. Jobs decode and hash the first
+// proposals are those in a voter's part of the group's log that it has yet to apply. Jobs decode, hash and number the first
 // few, mostly in the round trip that it takes them to commit, so that Step has only to apply them.
 type proposals struct {
 	list     []proposal
@@ -88,7 +89,7 @@ func (ps *proposals) nextLane() Lane { return Coding + Lane(ps.coded.Add(1)%codi
 func (ps *proposals) expect(packed []byte) { ps.add(proposal{packed: packed}) }
 
 // decodeAhead starts the jobs that are due. An error matters only if its proposal commits.
-func (ps *proposals) decodeAhead(out *Output) {
+func (ps *proposals) decodeAhead(out *Output, history *store.History) {
 	for ; ps.decoding < min(len(ps.list), decodedMax); ps.decoding++ {
 		p := &ps.list[ps.decoding]
 		if p.block != nil {
@@ -101,7 +102,10 @@ func (ps *proposals) decodeAhead(out *Output) {
 			if before := ps.digest.Swap(new(b.Digest)); before != nil && err == nil {
 				b = b.Verify(*before)
 			}
-			return b, err
+			if err != nil {
+				return b, err
+			}
+			return history.NumberAhead(b), nil
 		})
 		start := func(lane Lane, work func() (bayou.Block, error)) {
 			out.start(Job{Lane: lane, Run: func(func(Input) bool) error { _, _ = work(); return nil }})

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -34,9 +35,11 @@ type edition struct {
 
 // glossaries keeps a History's editions.
 type glossaries struct {
-	numberer state.Numberer
-	numbered state.Numbered
-	own      *state.Edition
+	numbering sync.Mutex // guards the numberer, which NumberAhead uses without the History's lock
+	numberer  state.Numberer
+	own       atomic.Pointer[state.Edition]
+	inHand    *state.Numbered // of the last segment that was numbered here and has had its turn
+	spare     sync.Pool       // of those before it
 
 	inUse   []edition // those that segments may still be added to, the most recent first
 	spent   int       // bytes of neighbours' definitions that commits have yet to pay for
@@ -50,14 +53,44 @@ type glossaries struct {
 func (h *History) Number(b bayou.Block) bayou.Block {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if b.Glossary == nil && b.Seal.EndsSegment && b.First == h.now.segmented+1 && len(h.open) == 0 {
-		return h.glossaries.number(b)
+	gs, whole := &h.glossaries, b.Seal.EndsSegment && b.First == h.now.segmented+1 && len(h.open) == 0
+	switch ahead := b.Numbered != nil && b.Lent == nil && b.Glossary.Edition() == gs.own.Load(); {
+	case !whole && b.Lent == nil && b.Numbered != nil:
+		b.Numbered, b.Glossary, b.Packed = nil, nil, nil
+	case ahead:
+		gs.takeInHand(b.Numbered)
+	case whole && b.Glossary == nil:
+		b = gs.number(b)
 	}
 	return b
 }
 
-// number leaves a block as it is if few of its results can be taken apart, as none of an earlier release can.
+// NumberAhead does the work of Number for a block that looks like a whole segment, before its turn has come.
+// It waits for no other method. The block may never be appended.
+func (h *History) NumberAhead(b bayou.Block) bayou.Block {
+	if !b.Seal.EndsSegment || !(bayou.Size{}).Plus(b.Entries...).FillsSegment() {
+		return b
+	}
+	return h.glossaries.numbered(b)
+}
+
+func (gs *glossaries) takeInHand(n *state.Numbered) {
+	if gs.inHand != nil && gs.inHand != n {
+		gs.spare.Put(gs.inHand)
+	}
+	gs.inHand = n
+}
+
+// number is numbered for a block whose turn has come.
 func (gs *glossaries) number(b bayou.Block) bayou.Block {
+	b.Numbered = nil
+	b = gs.numbered(b)
+	gs.takeInHand(b.Numbered)
+	return b
+}
+
+// numbered leaves a block as it is if few of its results can be taken apart, as none of an earlier release can.
+func (gs *glossaries) numbered(b bayou.Block) bayou.Block {
 	numbered := b
 	if b.Glossary != nil {
 		b.Glossary, b.Packed = nil, nil
@@ -65,9 +98,15 @@ func (gs *glossaries) number(b bayou.Block) bayou.Block {
 	if state.IsOld(b.Entries[len(b.Entries)/2].Result) {
 		return b
 	}
-	gs.numberer.Number(&gs.numbered, len(b.Entries), b.Entry)
-	var ok bool
-	numbered.Numbered, numbered.Glossary, gs.own = &gs.numbered, gs.numbered.Glossary(), gs.numbered.Glossary().Edition()
+	n, ok := gs.spare.Get().(*state.Numbered)
+	if !ok {
+		n = new(state.Numbered)
+	}
+	gs.numbering.Lock()
+	gs.numberer.Number(n, len(b.Entries), b.Entry)
+	gs.own.Store(n.Glossary().Edition())
+	gs.numbering.Unlock()
+	numbered.Numbered, numbered.Glossary = n, n.Glossary()
 	if numbered.Packed, ok = wire.PackNumbered(numbered); !ok {
 		return b
 	}
@@ -80,7 +119,7 @@ func (gs *glossaries) admit(b bayou.Block) (bayou.Block, bayou.CSN) {
 	gs.inUse = slices.DeleteFunc(gs.inUse, func(e edition) bool { return e.name+editionSpan <= b.Last() })
 	if more := len(b.Glossary.Definitions()) - len(gs.find(b).Definitions()); b.Glossary == nil {
 		b = gs.number(b)
-	} else if b.Glossary.Edition() != gs.own && more > 0 {
+	} else if b.Glossary.Edition() != gs.own.Load() && more > 0 {
 		if gs.spent+more > state.GlossaryBytesMax {
 			b = gs.number(b)
 		} else {

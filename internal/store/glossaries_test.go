@@ -56,6 +56,39 @@ func checkSegments(t *testing.T, h *store.History, want []bayou.Block) {
 	}
 }
 
+// A voter numbers proposals in any order while it appends earlier ones. Some never commit, and some only look like whole segments.
+func TestSegmentsThatAreNumberedAheadAreStoredSo(t *testing.T) {
+	segments, kv := notedSegments(40, 80), new(storetest.Memory)
+	h := must(store.OpenHistory(kv, 0))
+	split := func(i int) bool { return i%5 == 4 }
+	ahead := make([]chan bayou.Block, len(segments))
+	for i, b := range segments {
+		if ahead[i] = make(chan bayou.Block, 1); split(i) {
+			b = b.From(b.First + 1)
+		}
+		go func() {
+			h.NumberAhead(segments[len(segments)-1-i])
+			ahead[i] <- h.NumberAhead(b)
+		}()
+	}
+	for i, whole := range segments {
+		b := <-ahead[i]
+		if b.Numbered == nil {
+			t.Fatalf("segment %d has not been numbered", i)
+		} else if split(i) {
+			h.Append(h.Number(bayou.Block{First: whole.First, Entries: whole.Entries[:1]}))
+		}
+		ready := h.Number(b)
+		if kept := ready.Numbered == b.Numbered && ready.Glossary == b.Glossary; kept == split(i) {
+			t.Fatalf("segment %d keeps its numbers: %t", i, kept)
+		}
+		h.Append(ready)
+	}
+	checkSegments(t, h, segments)
+	flush(h)
+	checkSegments(t, must(store.OpenHistory(kv, 0)), segments)
+}
+
 // The server restarts, the link breaks, and some segments come in two blocks. So editions come and go, and take turns.
 func TestALaptopKeepsItsServersNumbers(t *testing.T) {
 	segments, serverKV, laptopKV := bookedSegments(120), new(storetest.Memory), new(storetest.Memory)
