@@ -6,28 +6,22 @@ import "slices"
 // commits since, and by the steps before those that are new, gone or not as they were. Its zero value is nowhere.
 type Drift struct {
 	Touches
-	indexed int // of the list
-	index   *driftIndex
+	index *driftIndex
 }
 
+// A driftIndex finds the first so many touches of a Drift. Those of one key or resource are in one bucket.
 type driftIndex struct {
-	marks   [(driftMarks + 2*resourceMarks) / 64]uint64 // of keys, places and service; several share a bit
-	onlyBy  map[uint32]Chain                            // the marks that one chain alone has set
-	periods [driftPeriods]driftPeriod                   // several share one too
-	long    []touch                                     // the slots that overlap too many
-	moved   []place                                     // where resources have come to be
-}
+	last    [2 * driftBuckets]int32 // 1 + the place in the list of each bucket's last touch
+	earlier []int32                 // the same, of the touch before each in its bucket
 
-// A driftPeriod has the slots that overlap some time, and a bit for the resources of each.
-type driftPeriod struct {
-	resources [periodWords]uint64
-	slots     []touch
+	// These may give a search another candidate.
+	freed [driftPeriods][]touch // by the time that they overlap; several periods share a list
+	long  []touch               // those that overlap too many
+	moved []place               // where resources have come to be
 }
 
 const (
-	periodWords    = 16
-	driftMarks     = 1 << 18
-	resourceMarks  = 1 << 14
+	driftBuckets   = 1 << 13
 	driftPeriods   = 256
 	periodMinutes  = 512
 	periodsEachMax = 8
@@ -72,19 +66,16 @@ func (d *Drift) AddRepeat(was, is *Footprint) {
 
 // Clear empties d, at a cost that follows what it had.
 func (d *Drift) Clear() {
-	for _, t := range d.list[:d.indexed] {
-		d.index.marks[t.mark()/64] = 0
-		for period := range periodsOf(t.Window) {
-			if p := &d.index.periods[period]; len(p.slots) > 0 {
-				*p = driftPeriod{slots: p.slots[:0]}
+	if x := d.index; x != nil {
+		for _, t := range d.list[:len(x.earlier)] {
+			if x.last[t.bucket()] = 0; t.kind == ofFreed {
+				for period := range periodsOf(t.Window) {
+					x.freed[period] = x.freed[period][:0]
+				}
 			}
 		}
-		d.index.long, d.index.moved = d.index.long[:0], d.index.moved[:0]
+		x.earlier, x.long, x.moved = x.earlier[:0], x.long[:0], x.moved[:0]
 	}
-	if d.indexed > 0 {
-		clear(d.index.onlyBy)
-	}
-	d.indexed = 0
 	d.Touches.Clear()
 }
 
@@ -100,28 +91,25 @@ func (d *Drift) misses(v *view, reads []touch, areas []area) bool {
 		return false
 	}
 	if d.index == nil {
-		d.index = &driftIndex{onlyBy: map[uint32]Chain{}}
+		d.index = new(driftIndex)
 	}
 	x := d.index
-	for ; d.indexed < len(d.list); d.indexed++ {
-		x.add(v.fleet, d.list[d.indexed])
+	for _, t := range d.list[len(x.earlier):] {
+		x.add(v.fleet, t)
 	}
 	for _, t := range reads {
-		if x.has(t) || t.kind == ofForeseen && v.fleet.members[t.number].At.asWindow() != t.Window {
+		if d.has(t) || t.kind == ofForeseen && v.fleet.members[t.number].At.asWindow() != t.Window {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(areas, func(a area) bool { return x.opens(v, &a) })
 }
 
-func (t touch) mark() uint32 {
-	switch t.kind {
-	case ofKey, ofName:
-		return t.number % driftMarks
-	case ofPlace:
-		return driftMarks + t.number%resourceMarks
+func (t touch) bucket() uint32 {
+	if t.kind == ofKey || t.kind == ofName {
+		return t.number % driftBuckets
 	}
-	return driftMarks + resourceMarks + t.number%resourceMarks
+	return driftBuckets + t.number%driftBuckets
 }
 
 func periodsOf(w Window) func(yield func(int) bool) {
@@ -133,45 +121,43 @@ func periodsOf(w Window) func(yield func(int) bool) {
 }
 
 func (x *driftIndex) add(f *fleet, t touch) {
-	switch {
-	case t.kind != ofSlot && t.kind != ofFreed:
-		mark := t.mark()
-		if marked := x.isMarked(mark); !marked && t.chain != 0 {
-			x.onlyBy[mark] = t.chain
-		} else if marked && len(x.onlyBy) > 0 && x.onlyBy[mark] != t.chain {
-			delete(x.onlyBy, mark)
-		}
-		if x.marks[mark/64] |= 1 << (mark % 64); t.kind == ofPlace {
-			x.moved = append(x.moved, f.members[t.number].place(resourceNumber(t.number)))
-		}
+	last := &x.last[t.bucket()]
+	x.earlier = append(x.earlier, *last)
+	switch *last = int32(len(x.earlier)); {
+	case t.kind == ofPlace:
+		x.moved = append(x.moved, f.members[t.number].place(resourceNumber(t.number)))
+	case t.kind != ofFreed:
 	case t.End-t.Start > periodsEachMax*periodMinutes:
 		x.long = append(x.long, t)
 	default:
 		for period := range periodsOf(t.Window) {
-			p := &x.periods[period]
-			p.resources[t.number/64%periodWords] |= 1 << (t.number % 64)
-			p.slots = append(p.slots, t)
+			x.freed[period] = append(x.freed[period], t)
 		}
 	}
 }
-
-func (x *driftIndex) isMarked(mark uint32) bool { return x.marks[mark/64]&(1<<(mark%64)) != 0 }
 
 // isBlindTo reports whether a step of this chain has not seen what one of another has changed.
 func (c Chain) isBlindTo(other Chain) bool { return c == 0 || c != other }
 
 // has reports whether something that a step has read may have changed.
-func (x *driftIndex) has(t touch) bool {
-	if marked := x.isMarked(t.mark()) && t.chain.isBlindTo(x.onlyBy[t.mark()]); marked || t.kind != ofSlot {
-		return marked
-	}
-	same := func(s touch) bool { return s.number == t.number && t.chain.isBlindTo(s.chain) }
-	for period := range periodsOf(t.Window) {
-		if p := &x.periods[period]; p.resources[t.number/64%periodWords]&(1<<(t.number%64)) != 0 && mayMatch(p.slots, t.Window, same) {
+func (d *Drift) has(read touch) bool {
+	for at, left := d.index.last[read.bucket()], driftScanMax; at != 0; at, left = d.index.earlier[at-1], left-1 {
+		if t := &d.list[at-1]; left == 0 || t.number == read.number && t.alters(read) && read.chain.isBlindTo(t.chain) {
 			return true
 		}
 	}
-	return mayMatch(x.long, t.Window, same)
+	return false
+}
+
+// alters is for a change and a read that have one bucket and one number.
+func (t *touch) alters(read touch) bool {
+	switch t.kind {
+	case ofSlot, ofFreed:
+		return read.kind == ofSlot && t.Overlaps(read.Window)
+	case ofService:
+		return read.kind != ofPlace
+	}
+	return t.kind == read.kind
 }
 
 // mayMatch reports whether a slot that overlaps w may match.
@@ -192,10 +178,10 @@ func (x *driftIndex) opens(v *view, a *area) bool {
 		}
 	}
 	freed := func(s touch) bool {
-		return s.kind == ofFreed && a.chain.isBlindTo(s.chain) && a.has(v.fleet.members[s.number].vector) && a.wouldYield(v, resourceNumber(s.number))
+		return a.chain.isBlindTo(s.chain) && a.has(v.fleet.members[s.number].vector) && a.wouldYield(v, resourceNumber(s.number))
 	}
 	for period := range periodsOf(a.Window) {
-		if mayMatch(x.periods[period].slots, a.Window, freed) {
+		if mayMatch(x.freed[period], a.Window, freed) {
 			return true
 		}
 	}

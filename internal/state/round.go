@@ -109,7 +109,7 @@ func (r *Round) Holds(g *Guess) bool {
 	t := r.tables
 	changed := func(id string) bool {
 		k := t.names.ids.find(id)
-		return k != noKey && r.drift.index.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
+		return k != noKey && r.drift.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
 	}
 	return g.known && g.numbered == t.names.numbered && r.drift.misses(&t.view, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
 }
