@@ -67,7 +67,7 @@ func TestLanesGiveTheSerialResultsAndDecideMostWrites(t *testing.T) {
 		r, rules := makeReturn(mix, traffic.Config{Seed: 1, Camps: 3, Aircraft: 200, Tenders: 800, Days: 20}, 1000, 2000), new(counted)
 		batches := slices.Collect(slices.Chunk(r.writes, 600))
 		sameLog(t, decideAll(t, r.memoryPast, rules, onGoroutines(4), batches), decideAll(t, r.memoryPast, new(counted), bayou.Lanes{}, batches))
-		if rules.decided > len(r.writes)*2/5 {
+		if rules.decided > len(r.writes)/4 {
 			t.Errorf("%s: the draft has decided %d of %d writes by itself", mix, rules.decided, len(r.writes))
 		}
 	}
@@ -139,6 +139,29 @@ func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
 		if stopAt(t, res.Decode(e.Result)); len(res.Slots()) != 1 || res.Slots()[0].Resource != "north" {
 			t.Errorf("%s has got %v", e.ID, res.Slots())
 		}
+	}
+}
+
+// A service window spoils every later guess of its round. Lanes must then guess again, and not leave the rest of the flood to the draft.
+func TestLanesGoOnAfterAWriteThatChangesEverything(t *testing.T) {
+	requests := []booking.Request{{Op: booking.Put, Resource: state.Resource{ID: "T", Kind: "tender", InService: true}}}
+	for i := range state.Minute(1000) {
+		w := state.Window{Start: firstHour + i, End: firstHour + i + 1}
+		if requests = append(requests, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T", Window: w}}}); i == 300 {
+			requests = append(requests, booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T"}, Window: state.Window{Start: w.End, End: w.End + 60}})
+		}
+	}
+	var writes []*bayou.Write
+	for i, r := range requests {
+		r.By = dispatcher
+		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: fmt.Sprint("w:", i+1), Body: r.Encode()})
+	}
+	batches, rules := [][]*bayou.Write{writes[:1], writes[1:]}, new(counted)
+	log := decideAll(t, memoryPast{}, rules, onGoroutines(2), batches)
+	if sameLog(t, log, decideAll(t, memoryPast{}, new(counted), bayou.Lanes{}, batches)); state.OutcomeOf(log[310].Result) != state.Rejected {
+		t.Error("the service window has had no effect")
+	} else if rules.decided > 1 {
+		t.Errorf("the draft has decided %d writes by itself", rules.decided)
 	}
 }
 
