@@ -169,8 +169,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [cheaper-columns](cheaper-columns.md): the same bytes for a quarter less processor time, and what voters still code twice.
 - [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [link-version-4](link-version-4.md): columns for places, request rows and many lines; where each byte of a recorded return goes.
-- [columns-into-numbers](columns-into-numbers.md): a camp's server decodes segments straight into numbers, and why that gains only a tenth.
-- [Commits as patterns](commits-as-patterns.md)
+- [columns-into-numbers](columns-into-numbers.md): a camp's server decodes segments straight into numbers, and why that gained only a tenth; since replaced.
+- [commits-as-patterns](commits-as-patterns.md): a coder of numbers and of texts with holes, which takes two fifths less time and fewer bytes.
+- [what-a-return-costs-a-camp](what-a-return-costs-a-camp.md): every microsecond of a server and a laptop against its floor, why the large camp was late, and why sessions gather lines.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.

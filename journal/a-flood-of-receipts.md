@@ -23,6 +23,7 @@ In a return in which all 200,000 came ahead of the log, that was 2.4 s of a lapt
 | **Give a stream up once it is more than the allowance behind.** | Built. An urgent write's stream is never far behind, so its result is still shown at once. |
 
 A client asks in the ways that already brought a commit on top of an old view: it waits for a write, reads its result, follows it in a stream, or has it in its session. The page follows the writes of its outbox.
+Since [a later change](what-a-return-costs-a-camp.md#receipts-that-nobody-read), a client that has only been told one result far down a stream asks for that stream at its next read or write.
 A replay that has not been shown yet takes all receipts, since each spares it a write. So a restart shows all that was shown before.
 
 ## What it costs

@@ -1,5 +1,7 @@
 # Columns straight into numbers
 
+[Commits as patterns](commits-as-patterns.md) has since replaced this design.
+
 **Decision.** A far link's decoder turns each whole segment into [numbers](a-log-of-numbers.md) as it goes (`wire/column/numbering.go`). Each term of its dictionaries notes its number in the glossary, so no name is looked up twice.
 The texts are then spelled from those numbers, so the digest vouches for what is stored. Numbering and packing have also left the replica's lock.
 

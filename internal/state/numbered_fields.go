@@ -151,9 +151,7 @@ func (nr *Numberer) AddFields(n *Numbered, f *Fields) (ok bool) {
 	for _, s := range f.Slots {
 		n.slots, ok = append(n.slots, numberedSlot{s.Window, s.Resource, s.Choice}), ok && s.Start < s.End && s.End <= MinuteMax && s.Choice <= ChoiceMax
 	}
-	for _, l := range f.Lines {
-		n.lines = append(n.lines, l)
-	}
+	n.lines = append(n.lines, f.Lines...)
 	if c.tail = uint32(len(n.texts)); c.has(formTail) {
 		n.texts = append(n.texts, f.Tail...)
 	}

@@ -1,4 +1,5 @@
-// Package column encodes writes and commits for links on which every byte counts.
+// Package column encodes writes for links on which every byte counts. It also takes those commits that package pattern doesn't:
+// receipts, the replies to a backlog, and all for link version 3.
 //
 // Each write or entry is taken apart into fields. A model, which both ends of a connection keep
 // in step, turns each field into a small number: its rank in a dictionary, or its

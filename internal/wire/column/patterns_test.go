@@ -103,6 +103,32 @@ func TestALinkChangesBetweenItsOwnPatternsAndSharedOnes(t *testing.T) {
 	}
 }
 
+// A later release may lay an effect out in any way, and that must cost only bytes.
+func TestAlteredResultsGoAsPatterns(t *testing.T) {
+	w := badDay(0)
+	results := slices.Concat(w.entries(w.offered(w.writes(w.away, 2000, 1))), oddEntries(1))
+	e, d, n := new(pattern.Encoder), new(pattern.Decoder), new(state.Numbered)
+	for range long.Count(200, 2000, 40_000) {
+		b := bayou.Block{First: 1, Entries: make([]bayou.Entry, 20)}
+		for i := range b.Entries {
+			entry := results[w.rng.IntN(len(results))]
+			entry.Result = string(w.damaged([]byte(entry.Result)))[:len(entry.Result)-w.rng.IntN(20)/19*w.rng.IntN(len(entry.Result))]
+			b.Entries[i] = entry
+		}
+		message, ok := e.Append(nil, b)
+		if !ok {
+			t.Fatalf("refused %#v", b.Entries)
+		} else if err := d.Decode(message, b.First, n); err != nil {
+			t.Fatal(err)
+		}
+		for i, entry := range b.Entries {
+			if id, result := n.AppendID(nil, i), n.AppendResult(nil, i); string(id) != entry.ID || string(result) != entry.Result {
+				t.Fatalf("sent %#v, got %q and %q", entry, id, result)
+			}
+		}
+	}
+}
+
 func TestEveryCutOfPatternsIsRefused(t *testing.T) {
 	w := season(0)
 	for _, n := range []int{1, 60} {

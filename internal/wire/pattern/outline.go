@@ -62,6 +62,7 @@ func (o *outliner) leaveRest(h hole) {
 func (o *outliner) end(piece string, more bool) {
 	if o.keep(); !o.in.Done() || o.unfit || len(o.pattern)-o.stepAt > math.MaxUint8 || len(o.pattern) > patternBytesMax-2 {
 		o.reset(piece)
+		o.wanted = false
 		o.leaveRest(holeText)
 	}
 	o.leave(holeLast+hole(oneIf(more)), 0)

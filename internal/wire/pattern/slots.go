@@ -31,10 +31,7 @@ func (m *model) codeSlots(col column, slots []state.NumberedSlot) {
 		m.slot(col, &slots[i], like, m.likeIsOwn || i > 0)
 		col = colSlot.by(oneIf(m.likeIsOwn))
 	}
-	m.like, m.likeIsOwn = m.like[:0], true
-	for _, s := range slots {
-		m.like = append(m.like, s)
-	}
+	m.like, m.likeIsOwn = append(m.like[:0], slots...), true
 }
 
 // slot codes one beside a like one, which may be nil. If that is of the same commit, the two resources are likely to stand in for each other.
