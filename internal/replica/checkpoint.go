@@ -29,6 +29,9 @@ const checkpointEvery = 128 << 10
 // checkpointRest is the least time that so many commits take, except in a rush.
 const checkpointRest = 10 * time.Second
 
+// rushPutOff is how many times further apart a camp's checkpoints are while the log grows fast.
+const rushPutOff = 8
+
 // checkpointIfDue is called at the end of each segment. It takes them further apart as they grow,
 // so that the cost per commit doesn't. A voter takes more, since the commit group is a voter short
 // while it starts. In a rush they would cost it more than applying does, so then it takes no more than others.
@@ -40,6 +43,9 @@ func (db *database) checkpointIfDue() {
 		every = max(4*checkpointEvery, grown)
 	}
 	every = cmp.Or(db.CheckpointEvery, every)
+	if !db.isVoter() && db.flood.rushes() {
+		every *= rushPutOff
+	}
 	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || db.inAHurry() || db.lacksBase(db.log.Tables()) {
 		return
 	}
