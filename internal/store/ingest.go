@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -38,13 +40,16 @@ func asTables(edits []Edit) (tables [][]Edit) {
 // ingest commits tables as the batch with a number. A crash may leave their files, which the next one replaces.
 func (kv *pebbleKV) ingest(db *pebble.DB, number uint64, tables [][]Edit) error {
 	var paths []string
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	defer tableBuffers.Put(buffer)
 	for i, edits := range tables {
 		paths = append(paths, kv.options.FS.PathJoin(kv.dir, fmt.Sprint("INCOMING-", i)))
 		file, err := kv.options.FS.Create(paths[i], vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), kv.options.MakeWriterOptions(0, db.TableFormat()))
+		buffer.Reset(file)
+		w := sstable.NewWriter(objstorageprovider.NewFileWritable(gathered{file, buffer}), kv.options.MakeWriterOptions(0, db.TableFormat()))
 		for _, e := range edits {
 			if e.Value != nil {
 				err = errors.Join(err, w.Set([]byte(e.Key), e.Value))
@@ -60,4 +65,21 @@ func (kv *pebbleKV) ingest(db *pebble.DB, number uint64, tables [][]Edit) error 
 		}
 	}
 	return db.Ingest(context.Background(), paths)
+}
+
+// A gathered file is written in large pieces, for which the kernel takes under half of the time that it does for Pebble's own.
+type gathered struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+func (f gathered) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+
+func (f gathered) Sync() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
 }
