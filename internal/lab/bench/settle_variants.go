@@ -51,8 +51,8 @@ func (s *absenceRun) starve(ctx context.Context) error {
 	return nil
 }
 
-// disturb does to the return what the options ask for. It takes the primary of its start.
-func (s *absenceRun) disturb(ctx context.Context, primary *replica) (err error) {
+// disturb does to the return what the options ask for.
+func (s *absenceRun) disturb(ctx context.Context) (err error) {
 	if s.variant.Thrash {
 		if err := s.thrash(ctx); err != nil {
 			return err
@@ -70,7 +70,8 @@ func (s *absenceRun) disturb(ctx context.Context, primary *replica) (err error) 
 	if !s.variant.CrashServer && !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
-	if err := s.awaitFault(ctx); err != nil {
+	primary, err := s.awaitFault(ctx)
+	if err != nil {
 		return err
 	}
 	if s.variant.CrashServer {
@@ -81,8 +82,7 @@ func (s *absenceRun) disturb(ctx context.Context, primary *replica) (err error) 
 	if !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
-	// A kill at a set time may be somebody else's doing, and a voter that has fallen silent can't be asked.
-	if s.variant.KillAfter == 0 || primary == nil {
+	if primary == nil {
 		if primary, err = s.primary(ctx); err != nil {
 			return err
 		}
@@ -100,12 +100,21 @@ func (s *absenceRun) returningServers() []*replica {
 	return filter(s.at(s.away...), func(r *replica) bool { return r.Role == "camp" })
 }
 
-// awaitFault waits until a kill is due.
-func (s *absenceRun) awaitFault(ctx context.Context) error {
-	if after := s.variant.KillAfter; after != 0 {
-		return sleep(ctx, s.healed+after-s.now())
+// awaitFault waits until a kill is due. One at a set time may be somebody else's doing, and a voter that
+// has fallen silent can't be asked. So it then returns the primary of a second before.
+func (s *absenceRun) awaitFault(ctx context.Context) (primary *replica, err error) {
+	if s.variant.KillAfter == 0 {
+		return nil, s.awaitShare(ctx, 0.5)
 	}
-	return s.awaitShare(ctx, 0.5)
+	due := s.healed + s.variant.KillAfter
+	if err := sleep(ctx, due-time.Second-s.now()); err != nil {
+		return nil, err
+	}
+	err = s.await(ctx, "a primary", closePoll, func() (err error) {
+		primary, err = s.primary(ctx)
+		return err
+	})
+	return primary, errors.Join(err, sleep(ctx, due-s.now()))
 }
 
 // awaitShare waits until the returning camps have received, on average, a share of the
