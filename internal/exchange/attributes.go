@@ -36,8 +36,8 @@ var (
 		`(in_?service|available)"?: *false|oos|u/s|broken?|damaged|wrecked|grounded|decommissioned|retired|(in|at) (the )?(work)?shop|(in|under|needs|awaiting) (repairs?|maintenance)|do not (use|dispatch|book))\b`)
 	// freeText matches the key of a heading under which people say anything, in words that can't be foreseen.
 	freeText = regexp.MustCompile(`remark|note|comment|status|condition`)
-	// groupedNumber matches 3,000 and 2,5. Either may have thousands or decimals, so it stays text.
-	groupedNumber = regexp.MustCompile(`^\d+(,\d+)+(\.\d+)?$|^\d{1,3}(\.\d{3})+,\d+$`)
+	// groupedNumber matches 3,000, 3.000, 3 000 and 2,5. Some may have thousands or decimals, so all stay text.
+	groupedNumber = regexp.MustCompile(`^\d+(,\d+)+(\.\d+)?$|^[1-9]\d{0,2}([.' ]\d{3})+([.,]\d+)?$`)
 )
 
 // mayCallOff reports whether a cell may say that its unit is out of service, under a heading with this key.
@@ -72,7 +72,7 @@ func (f *findings) readAttributes(line int, l layout, cells []string, r *Row) er
 			f.Attributes = append(f.Attributes, name)
 		}
 		if groupedNumber.MatchString(cell) {
-			f.doubt(fmt.Sprintf("%q has numbers with a comma, which a condition can't compare; write them as in 3000 or 2.5", heading))
+			f.doubt(fmt.Sprintf("%q has numbers that a condition may misread; write them as in 3000 or 2.5, with no mark for thousands and a point for decimals", heading))
 		}
 		if cell != "" && !r.HasService && freeText.MatchString(l.keys[i]) {
 			f.doubt(fmt.Sprintf("%q is kept as text, and takes no unit out of service; if it means that, say so under %s", heading, fieldService))

@@ -21,11 +21,16 @@ func TestOtherColumnsBecomeAttributes(t *testing.T) {
 	if diff := cmp.Diff(want, file.Rows[0].Attributes); diff != "" {
 		t.Error(diff)
 	}
-	if doubts := strings.Join(file.Doubts, "\n"); len(file.Doubts) != 2 || !strings.Contains(doubts, `"Remarks" is kept as text, and takes no unit out`) || !strings.Contains(doubts, "with a comma") {
+	if doubts := strings.Join(file.Doubts, "\n"); len(file.Doubts) != 2 || !strings.Contains(doubts, `"Remarks" is kept as text, and takes no unit out`) || !strings.Contains(doubts, "may misread") {
 		t.Errorf("the doubts are %s", doubts)
 	}
 	if diff := cmp.Diff([]string{`the column "#"`, `the column "Rate"`}, file.Ignored); diff != "" {
 		t.Error(diff)
+	}
+	for number, doubts := range map[string]int{"4.000": 1, "2\u00a0400.75": 1, "2,5": 1, "4000": 0, "0.125": 0, "541 555 0100": 0} {
+		if file, err := readAlone(strings.NewReader("id;kind;lat;lon;litres\nT-1;t;1;1;"+number), nil); err != nil || len(file.Doubts) != doubts {
+			t.Errorf("%s gives %v and %q", number, err, file.Doubts)
+		}
 	}
 	for table, cause := range map[string]string{
 		"Tail No,Tail-No\nT-1,t,1,1,a,b":               `line 2: "Tail-No" and an earlier heading`,

@@ -53,3 +53,9 @@ func (v *view) putAttributes(resource string, a Attributes, by Entered) {
 	}
 	v.rows.putMember(&m)
 }
+
+// describes reports whether an effect gives sound attributes to the resource that another has put. It then can't fail, and
+// needs no trial, which would copy the fleet for each unit of an import.
+func (e *Effect) describes(put *Effect) bool {
+	return e.Kind == PutAttributes && put.Kind == PutResource && put.Resource.ID == e.Of && Attributes(e.Note).IsSound()
+}

@@ -145,7 +145,7 @@ func (t *Tables) applyOne(c *change) error {
 
 func (c *change) laterMayFail() bool {
 	for i := 1; i < len(c.Effects); i++ {
-		if !c.Effects[i].Kind.OnNotices() {
+		if e := &c.Effects[i]; !e.Kind.OnNotices() && !e.describes(&c.Effects[0]) {
 			return true
 		}
 	}
