@@ -120,6 +120,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [majorities-and-absent-voters](majorities-and-absent-voters.md): why a majority at three sites can't always elect as plain Raft would.
 - [clean-stops](clean-stops.md): restarting the voters while every camp is dark.
 - [vacant-sites](vacant-sites.md): why replacing a voter stopped commits for minutes under torture.
+- [a-slow-survivor](a-slow-survivor.md): a voter acknowledges ahead of applying, applies in runs, and leads only if it is fast; what its clients cost its lock.
 - [slow-primaries](slow-primaries.md): when a primary with a slow disk hands over.
 - [replaced-machines](replaced-machines.md): a restored voter shuts out the machine that had its key.
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.

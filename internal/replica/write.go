@@ -65,7 +65,7 @@ type Wait struct {
 	For   Event
 	Until time.Duration // or at this age of the call, unless that is zero
 
-	// These are for Commit.
+	// These are for Commit. Without an ID, the call waits until Lost holds, which only a commit can bring about.
 	ID   string
 	Lost func() bool // reports whether the write has lost its ID, which may then stay free. It must not run during a step
 }
@@ -112,7 +112,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		}
 		if c.sketch = sv.sketchFor(c); c.sketch == nil {
 			if until := c.queuedFor + sv.admitAt(c); age < until {
-				return Wait{For: Moved, Until: until}, nil
+				return sv.waitToAdmit(c, until), nil
 			}
 		}
 		if sv.isVoter() && c.Wait > 0 && age-c.queuedFor >= replayPatience {
@@ -245,6 +245,14 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 		return commitPatience
 	}
 	return 0
+}
+
+// waitToAdmit has a call that lacks something at a voter wait for the next commit. Every other client's write would wake it in vain.
+func (sv *Service) waitToAdmit(c *WriteCall, until time.Duration) Wait {
+	if head := sv.db.head(); sv.db.view.OwnOnly() && !c.StaleOK && sv.start.hasState() && !sv.holds(c.Session) {
+		return Wait{For: Commit, Until: until, Lost: func() bool { return sv.db.head() > head }}
+	}
+	return Wait{For: Moved, Until: until}
 }
 
 // noteMissed records the writes for which a call has waited in vain. They have died with another voter, or lie
