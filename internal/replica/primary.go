@@ -52,9 +52,10 @@ const (
 	// The gap is at least this long for each block that is under way. Each costs every voter a sync, and once
 	// commits are slow, small blocks would take all the room in the commit group and make them slower still.
 	proposeGapEach = 4 * time.Millisecond
-	// draftedMax bounds the writes that have their place and are not yet committed.
-	draftedMax = 32768
-	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
+	// draftedMax bounds the writes that have their place and are not yet applied. That is a second of a flood.
+	draftedMax = 65536
+	// inFlightBytesMax bounds what a heartbeat may have to wait behind. Twice as much may be under way while no link is
+	// the limit, since it then waits for a voter's disk.
 	inFlightBytesMax = 2 << 20
 )
 
@@ -89,7 +90,11 @@ func (p *primary) conclude() {
 }
 
 func (p *primary) hasRoom() bool {
-	return p.group.CanPropose() && p.inFlight.bytesAfter(p.group.Unapplied()) < inFlightBytesMax
+	limit := 2 * inFlightBytesMax
+	if p.form.columns.Load() {
+		limit = inFlightBytesMax
+	}
+	return p.group.CanPropose() && p.inFlight.bytesAfter(p.group.Unapplied()) < limit
 }
 
 func (p *primary) batchDue() bool {
