@@ -46,13 +46,19 @@ func (p *pacer) tick(c *clock) {
 	}
 	if p.commits >= paceCommitsMin {
 		latest := p.took / time.Duration(p.commits)
-		if p.pace, p.takenAt = (cmp.Or(p.pace, latest)+latest)/2, c.now; c.now < p.keptUntil {
-			p.pace = max(p.pace, p.kept)
-		}
+		p.pace, p.takenAt = (cmp.Or(p.pace, latest)+latest)/2, c.now
 	} else if c.now-p.takenAt >= paceLasts {
 		p.pace = 0
 	}
 	p.commits, p.took = 0, 0
+}
+
+// told returns the pace by which the others are to judge this voter.
+func (p *pacer) told(now time.Duration) time.Duration {
+	if p.pace != 0 && now < p.keptUntil {
+		return max(p.pace, p.kept)
+	}
+	return p.pace
 }
 
 // outpacers lists the voters that would be much better primaries just now, the fastest first.

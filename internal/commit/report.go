@@ -93,7 +93,7 @@ func (g *Group) report() report {
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()
-	r.SlowDisk, r.Pace = g.syncs.slow(), g.pacer.pace
+	r.SlowDisk, r.Pace = g.syncs.slow(), g.pacer.told(g.clock.now)
 	if g.rosterKept() {
 		r.Voters = g.decided.Voters
 	}
