@@ -65,7 +65,7 @@ Clients took half of a follower's lock in the rig, at 1,000 writes a second for 
 |-|-|-|
 | A voter weighs the clocks in reach at each tick, and not for each write | 41 µs a write among 58 camps, 6% of the lock | It also does so when a clock is told or set. |
 | A call starts its wait for a commit in the step that asks for it | one of four turns at the lock | |
-| Replay gets an eighth of a voter's time by the clock | 23% of the lock in the rig, and 30 to 35% among the real camps | Its credit was counted work, and on slow cores replay took several times that. The view now rests on an older commit, for up to 0.5 s. In a test with slow replay its share fell from 31% to under 17%; we have no profile of real processes since. |
+| Replay gets an eighth of a voter's time by the clock; [runs](a-slow-survivor.md#what-clients-cost-the-lock) have since taken the place of that | 23% of the lock in the rig, and 30 to 35% among the real camps | Its credit was counted work, and on slow cores replay took several times that. The view now rests on an older commit, for up to 0.5 s. In a test with slow replay its share fell from 31% to under 17%; we have no profile of real processes since. |
 | A voter waits only once for a session's missing write | 500 ms for each later write of a client whose voter had died | It showed as 380 ms to a final result at an idle primary. |
 
 With the first two, and others' work on applying and on waking links, the lock takes 10 to 12.6 µs a commit in the rig's quieter runs, against 18 before any of that. Applying is 35% of that, replay 23%, accepting 13%, and the scheduler with the tail 3%.
@@ -87,5 +87,5 @@ With the first two, and others' work on applying and on waking links, the lock t
 ## What stands in the way
 
 The draft is the limit of the rate in the rig. An office's write waits for two round trips and two syncs, about 90 ms, then for 3,000 to 4,000 writes at the draft, and three or four times for a lock that is 70 to 80% busy by the clock.
-Five voters can't have less than about 7,500 writes under way, in parts of 1,024. A follower applies commits in the same turn at the lock in which it answers the primary, so a slow one that every commit needs still sets the pace.
+Five voters can't have less than about 7,500 writes under way, in parts of 1,024. A follower then applied commits in the turn at the lock in which it answered the primary; [it no longer does](a-slow-survivor.md).
 On [the virtual machines](where-the-time-goes.md), whose cores are half as fast, clients took a fifth of the primary's processor time, and its lock was 71% busy at 35,000 a second. Outside the lock, over a fifth of their cost was decoding session tokens, of which a client sends one for each request that overlapped.
