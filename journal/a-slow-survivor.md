@@ -1,7 +1,7 @@
 # A slow voter lags, and holds no commit up
 
 **Decision.** A voter acknowledges a proposal once its disk has it, however far behind it is in applying, up to 1,024 proposals (`commit/applier.go`). It applies a flood in runs, which the group's messages pass, and spaces those by what replaying its own writes costs (`replica/applying.go`).
-Voters compare the time that a commit takes them, and a much slower one doesn't lead (`commit/pace.go`). Its sites [leave it](sharing-the-sites.md).
+Voters compare the time that a commit takes them, and a much slower one doesn't lead (`commit/pace.go`). Its sites leave it (`topology/share.go`).
 
 **Figure.** Five voters lost the primary's office, and one survivor had 40% of four cores. The others committed 15,000 to 20,000 a second before, and 35,000 to 55,000 after.
 Among 58 real camps, with 2.2 of a survivor's 8 cores withheld, the rate after the loss was 55,000 to 80,000 from the seventh second on. A final result at an office took 0.26 s typically and 2.0 s at p99, where it had taken 3.3 to 16 s and 13 to 28. That run had much else that was new, and the aim of 0.5 s is missed.
@@ -26,7 +26,7 @@ All runs here had 12 cores of a machine whose load was 60 to 220, and the same b
 No rule of the group changes, so neither do the models. A voter could always hold committed entries that it had not applied, as after any start. The group's random faults now also run with hosts that lag, and so do two seeds in five of the simulation.
 
 By itself this took the rate beside the slow voter from 11,000 and 14,000 a second to 38,000, while the others had backlogs. But the return took as long, 41 s, because a third of the camps' writes waited at the slow voter, whose window moves only as it applies. It pays only together with moving its sites.
-With those, and all that follows, the whole return ran at 44,600 and 34,100 a second, against 21,500 in one run of the same build that applied at once. The offices' p99 was 2.4 and 3.8 s, against 13. Two more runs, one of each, were lost to a fault of the stand-ins.
+With those and all that follows, half of three cores for the slow voter, and 1,500 writes a second at the offices, the whole return ran at 44,600 and 34,100 a second, against 21,500 in one run of the same build that applied at once. The offices' p99 was 2.4 and 3.8 s, against 13. Two more runs, one of each, never ended, since a voter refused one stand-in's backlog. Until then that which applied at once had made 40,000 to 50,000 a second, so the noise is as large as the difference.
 
 **An acknowledgement still waits for the history's sync,** which also has the segments and bodies of earlier commits. A log of its own would be a new stored format. Twice as many bytes may be under way in place of that, unless a link is the limit; we have no figure for that change.
 
@@ -55,7 +55,7 @@ Our first runs had a fixed length of 40 ms. A voter that lagged then spent 40% o
 
 Outside the lock, joining six session tokens took 74 KB and now takes 32. A voter signs each message of its clients' writes, which was 3% of its time, and when busy sends one in 10 ms in place of 2. Uploads are decoded on a quarter of its cores, so that the group's goroutines queue behind fewer. We timed neither of the last two by itself.
 
-On the virtual machines a follower's lock took 12 to 16 µs a commit after the loss and its idle end, where it had taken 24. Its clients had a fifth to a third of that lock's time by the clock.
+On the virtual machines a follower's lock took 12 to 16 µs a commit over all profiled seconds, where it had taken 24. Its clients kept it 15 to 40% busy.
 
 ## What we left
 
