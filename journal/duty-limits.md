@@ -2,9 +2,28 @@
 
 **Decision.** A duty limit is one more part of the dependency check, and it judges only the time that a write adds, from the present on. [spec/agency.md](../spec/agency.md#duty-limits) has the rules.
 
-**Figure.** With limits on most kinds and incidents on the books, a write takes about 12.4 µs to decide, against 10.8 on the usual mix (`BenchmarkDecide` in `bayou`, 200,000 writes, in turns on a busy machine). Without a limit the check is one comparison.
+**Figure.** With three limits on aircraft and tenders, and with incidents and attributes, a write takes about 12.4 µs to decide, against 10.8 on the usual mix (`BenchmarkDecide` in `bayou`, 200,000 writes, in turns on a busy machine). Without a limit the check is one comparison.
 
 **We would undo** the exemption of a booking that has begun, if camps used it to work days beyond a limit. The remedy is a result that can cut a slot short.
+
+## Measured
+
+The machine was busy, so differences of a tenth are noise. Deciding is in µs a write, for 200,000 writes.
+
+| | before the level | the usual mix | `--mix agency` |
+|-|-|-|-|
+| One lane | 12.1, 11.8, 11.7 | 11.1, 10.0, 11.4 | 12.3, 12.6 |
+| Four lanes | 10.5, 8.9, 10.0 | 8.9, 7.3, 8.1 | 8.8, 8.9 |
+| One lane, after 1.2 million commits | | 18.5 | 14.1 |
+
+Reads are whole answers through HTTP, from `BenchmarkReadsUnderLimits`: 4,900 units, all within reach, and 20,000 requests of 20 incidents with priorities.
+
+| | no limit | 20 hours in 24 | 8 in 24 |
+|-|-|-|-|
+| Offers | 0.8 to 1.0 s | 1.6 to 1.7 s | 2.2 to 2.6 s |
+| Warnings | 19 ms | 19 ms | 92 ms |
+
+Offers remember the booking that was last in a unit's way, but not that its hours were. So a request that is too long for every unit looks at all of them. Working out a unit's hours for a divert only when it is the best so far gained nothing that we could measure.
 
 ## Why the added time
 

@@ -12,3 +12,13 @@
 - **Attributes** lie beside a resource's row, whose layout is frozen, and are superseded by themselves. Our conditions have no maps, so `attrs.NAME` takes its type from where it stands.
 - **`told`** adds one more [open answer](open-answers.md), which only dispatch's list counts. The first design kept a fingerprint of what was told, and missed a booking that then went back to what its crew was first shown.
 - **Narrow rights** are below those of a crew, so each check that says "at least a crew" refuses them without knowing of them. Release 0.3.1 can't read a tracker's grant, and holds up that one replica's writes.
+
+## Why level 3 is still decided
+
+Raising `LevelMin` would delete some 70 branches, and the restating of worked time in the command line and the page. That was safe for earlier levels, because no link was made with a program that decided them. Release 0.3.1 links with this one and may be at level 3. From reading the code:
+
+- Its replicas learn a level only from a committed `upgrade`. A camp's server that takes the level for 3 never answers as a keeper, while a primary at 4 waits for it. The timesheet also goes by that commit. So the primary would have to write the `upgrade` itself, before anything else, and a voter has no right to.
+- While the primary is still 0.3.1 at level 3, an upgraded laptop would no longer restate worked time, so its amends would erase hours.
+- `audit` could no longer execute the commits of level 3.
+
+It becomes one constant and a deletion in the first release that makes no link with 0.3.1, apart from the timesheet.

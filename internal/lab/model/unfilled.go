@@ -14,6 +14,7 @@ import (
 // A want is what one owner needs under a request's number.
 type want struct {
 	client.Unfilled          // it has no needs once it is withdrawn
+	spelling        string   // of its incident, if it was withdrawn or moved away and has no labels
 	movedTo         *labels  // if it has been given another incident or owner
 	words           []spoken // that have counted
 }
@@ -114,10 +115,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	case cause == client.Filled && elsewhere:
 		key = m.keyOf(&b.booking, meant)
 		as := listedAs(b, cause)
-		as.Incident = meant.incident
-		if w := m.wants[key]; w.Owner != "" {
-			as.Incident = w.Incident
-		}
+		as.Incident = cmp.Or(m.wants[key].Incident, m.wants[key].spelling, meant.incident)
 		m.askFor(e, b, key, as, e.Write.Book.Needs)
 	default:
 		if elsewhere && meant.owner == b.owner {
@@ -286,6 +284,9 @@ func (m *Model) replaceNeeds(key ownedRequest, w want, as client.Unfilled) {
 
 func (m *Model) cutWant(e *client.Entry, b *record, key ownedRequest, at minute) {
 	if w := m.wants[key]; m.speak(e, b, &w, at) != 0 {
+		if m.fleet.fold(b.incident) == key.incident {
+			w.spelling = cmp.Or(w.spelling, b.incident)
+		}
 		if w.Needs = needsBefore(w.Needs, at); !w.reaches(m.open) {
 			w.Needs, w.Booking = nil, b.id
 		}
@@ -311,7 +312,7 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 	}
 	old, w := m.wants[source], m.wants[target]
 	if w.Owner == "" {
-		w.Owner, w.Crew, w.Incident = to.owner, to.crew, to.incident
+		w.Owner, w.Crew, w.Incident = to.owner, to.crew, cmp.Or(w.spelling, to.incident)
 	}
 	if w.movedTo = nil; old.reaches(m.open) && !w.reaches(m.open) {
 		w.Unfilled = old.Unfilled
@@ -319,7 +320,7 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 	}
 	w.words = slices.Concat(w.words, old.words)
 	m.setWant(target, w)
-	m.setWant(source, want{movedTo: &to, words: old.words})
+	m.setWant(source, want{spelling: cmp.Or(old.Incident, old.spelling, from.incident), movedTo: &to, words: old.words})
 }
 
 // wantDiverted takes the slots that a booking has lost to a divert, and whether it had been diverted already.
