@@ -15,7 +15,7 @@
 
 ## Why level 3 is still decided
 
-Raising `LevelMin` would delete some 70 branches, and the restating of worked time in the command line and the page. That was safe for earlier levels, because no link was made with a program that decided them. Release 0.3.1 links with this one and may be at level 3. From reading the code:
+Raising `LevelMin` would delete some 50 branches, and the restating of worked time in the command line and the page. That was safe for earlier levels, because no link was made with a program that decided them. Release 0.3.1 links with this one and may be at level 3. From reading the code:
 
 - Its replicas learn a level only from a committed `upgrade`. A camp's server that takes the level for 3 never answers as a keeper, while a primary at 4 waits for it. The timesheet also goes by that commit. So the primary would have to write the `upgrade` itself, before anything else, and a voter has no right to.
 - While the primary is still 0.3.1 at level 3, an upgraded laptop would no longer restate worked time, so its amends would erase hours.
