@@ -283,14 +283,14 @@ func (l *leaf) fill(words []uint64) {
 }
 
 // makeRoom shares the claims of a full leaf with its neighbours, and with a new leaf if those are nearly full too.
-// Leaves are then about nine tenths full, where splitting one in two would leave them seven tenths full.
+// Leaves are then over eight tenths full, where splitting one in two would leave them seven tenths full.
 func (c *calendar) makeRoom(n, at int) {
 	if n == len(c.leaves)-1 && at == leafWords { // claims that come in order of time leave full leaves behind
 		c.addLeaf(n)
 		c.leaves[n].bound = c.read(c.leaves[n].leaf[leafWords-c.words():]).End
 		return
 	}
-	const neighbours = 2
+	const neighbours, spareMin = 1, 3
 	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
 	var lines [2*neighbours + 1][unsafe.Sizeof(leaf{}) / lineBytes]uintptr
 	for i, l := range c.leaves[from:to] {
@@ -303,7 +303,7 @@ func (c *calendar) makeRoom(n, at int) {
 	for i := from; i < to; i++ {
 		words = append(words, c.leaves[i].leaf[:c.leaves[i].rank(vacant, size)]...)
 	}
-	if len(words) > (to-from)*(leafWords-size) {
+	if len(words) > (to-from)*(leafWords-spareMin*size) {
 		c.addLeaf(to - 1)
 		to++
 	}

@@ -196,7 +196,7 @@ func (l *looseIDs) enter(spelling string, hash textHash) {
 		}
 	}
 	// The index is most of what a dead id costs, so it grows in small steps.
-	if int(l.total) >= l.homes/8*7 {
+	if int(l.total) >= l.homes/6*5 {
 		l.grow()
 	}
 	l.insert(looseEntry{hash, l.total})
@@ -206,7 +206,7 @@ func (l *looseIDs) enter(spelling string, hash textHash) {
 func (l *looseIDs) grow() {
 	const homesMin, overflow = 64, 64
 	old, next := l.index, 0
-	l.homes = max(l.homes+l.homes/8, homesMin)
+	l.homes = max(l.homes+l.homes/5, homesMin)
 	l.index = make([]looseEntry, l.homes+overflow)
 	for _, e := range old {
 		if e.hash != 0 {

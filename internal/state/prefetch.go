@@ -72,7 +72,6 @@ func (f *follower) sortSteps(commits []numberedCommit) {
 		b.puts.addIf(i, c.form, formPut, formPut)
 		fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
-	f.ahead.send()
 	b.firstSlot = commits[0].firstSlot
 	slots := f.from.slots[b.firstSlot : last.firstSlot+uint32(last.slots)]
 	b.grants = resize(b.grants, len(slots))
