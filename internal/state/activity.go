@@ -110,7 +110,9 @@ func (t *Tables) noteChange(x *labelIndex, o owner) {
 // noteBooking is called before a booking gets an owner and slots in the place of others.
 func (t *Tables) noteBooking(k key, before, o owner, released, granted []grant) {
 	index := &t.names.owners.index
-	if index.noteBooking(k, o, granted); index.numbers != nil && len(granted) > 0 {
+	if *index == (listIndex{}) {
+		return
+	} else if index.noteBooking(k, o, granted); index.numbers != nil && len(granted) > 0 {
 		index.numbers.note(k, o)
 	}
 	if x := index.labels[byOwner]; x != nil {

@@ -10,8 +10,8 @@ type arrears struct {
 	unswept int    // so many of the first chunks are yet to be looked at
 }
 
-// putOffMax commits of the usual traffic leave about 15 MB of dead records.
-const putOffMax = 2 << 20
+// putOffMax commits of the usual traffic leave about 45 MB of dead records.
+const putOffMax = 4 << 20
 
 // PaceShelving is to be called several times a second, and changes no answer. In a flood of commits it puts
 // shelving off. Otherwise it spends a few milliseconds on any that is owed.

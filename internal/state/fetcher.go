@@ -8,7 +8,7 @@ import (
 // A fetcher gathers the addresses of some memory that will soon be needed, and then asks for them all at once.
 // A prefetch waits for its address to be translated, and only those that follow closely can wait together.
 type fetcher struct {
-	addresses [fetchedMax]uintptr
+	addresses [fetchedMax + 3]uintptr
 	count     uint // it wraps around, which loses only time
 }
 
@@ -16,6 +16,12 @@ const lineBytes, fetchedMax = 64, 512
 
 func (q *fetcher) line(p unsafe.Pointer) {
 	q.addresses[q.count%fetchedMax], q.count = uintptr(p), q.count+1
+}
+
+// four adds an address, and three at some distances from it.
+func (q *fetcher) four(at, a, b, c uintptr) {
+	to := (*[4]uintptr)(q.addresses[q.count%fetchedMax:])
+	to[0], to[1], to[2], to[3], q.count = at, at+a, at+b, at+c, q.count+4
 }
 
 func (q *fetcher) lines(p unsafe.Pointer, size int) {
@@ -78,7 +84,7 @@ func Fetch(a, b string) {
 // sendAll asks for a list of any length.
 func sendAll[T any](q *fetcher, list []T) {
 	size := int(unsafe.Sizeof(list[0]))
-	for some := range slices.Chunk(list, len(q.addresses)/2*lineBytes/size) {
+	for some := range slices.Chunk(list, fetchedMax/2*lineBytes/size) {
 		q.lines(unsafe.Pointer(&some[0]), len(some)*size)
 		q.send()
 	}

@@ -15,19 +15,27 @@ type packedNotice struct {
 
 // packNotice reads the fields of a PutNotice. It makes the reader fail if they are of any other sort.
 func (f *follower) packNotice(s *followStep, in *RowReader) {
-	const noLabels = "\x00\x00\x00" // so it is the author's
 	u, p := &f.usual, &f.usual.notice
-	in.Require(in.Text() == u.booking && in.take(uint64(len(noLabels))) == noLabels)
-	u.slots = u.slots[:0]
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		u.slots = append(u.slots, Slot{f.from.glossary.textAt(f.meanings.resources[slot.resource].span), slot.Window, int(slot.choice)})
+	if in.Require(in.Text() == u.booking && len(in.Rest()) >= 8); in.failed {
+		return
 	}
-	h, from := noticeHead{owner: u.labels, kind: ChangeKind(in.Count(int(Diverted)))}, in.at
-	in.Byte()
-	in.Text()
-	asked, _, _ := in.skimSlots(nil)
-	in.Require(in.Byte() == 0) // nothing is awaited
-	count, now, lasts := in.Count(AnswersMax), around(u.slots), Minute(0)
+	// Three empty labels say that it is the author's. Then come the kind and the cause, and mostly three more empty fields.
+	const labels, byAskedAwaited = 0xff_ffff, 0xff_ffff << 40
+	start, asked := little.Uint64([]byte(in.Rest()[:8])), Window{}
+	kind, from := ChangeKind(start>>24), in.at+4
+	if in.at += 8; start&byAskedAwaited != 0 {
+		in.at = from + 1
+		in.Text()
+		asked, _, _ = in.skimSlots(nil)
+		in.Require(in.Byte() == 0) // nothing is awaited
+	}
+	in.Require(start&labels == 0 && kind <= Diverted && kind != Early)
+	var now Window
+	u.slots = resize(u.slots, int(s.slots))
+	for i, slot := range f.from.slotsOf(s.numberedCommit) {
+		u.slots[i], now = Slot{f.from.glossary.textAt(f.meanings.resources[slot.resource].span), slot.Window, int(slot.choice)}, now.joined(slot.Window)
+	}
+	count, lasts := in.Count(AnswersMax), Minute(0)
 	var was Window
 	b := append(p.body[:0], in.row[from:in.at]...)
 	p.reach = 0
@@ -66,11 +74,13 @@ func (f *follower) packNotice(s *followStep, in *RowReader) {
 		b = appendNumber(appendNumber(appendWord(append(b, flags&^answerOwn), uint32(source)), seq), commit)
 		b = append(b, in.row[from:to]...)
 	}
-	if in.Require(in.Byte() == 0 && h.kind != Early); h.kind.IsChange() { // no outage is acknowledged
+	in.Require(in.Byte() == 0) // no outage is acknowledged
+	h := noticeHead{owner: u.labels, kind: kind}
+	if kind.IsChange() {
 		h.span, b = changeSpan(was.joined(now), asked, count, lasts), little.AppendUint32(b, hashGrants(u.grants))
 	}
-	head, start := h.begin(p.row[:0])
-	p.row, p.body = EndText(append(head, b...), start), b
+	head, at := h.begin(p.row[:0])
+	p.row, p.body = EndText(append(head, b...), at), b
 }
 
 func appendNumber(b []byte, v uint64) []byte {

@@ -152,9 +152,9 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 		}
 	}
 	p.noticed = p.noticed&^(1<<(k%pageSize)) | parts>>noticeList&1<<(k%pageSize)
+	const fitting = (1<<resourceBits-1)<<(flagBits+choiceBits) | (1<<rowChoiceBits-1)<<flagBits | rowFlags
 	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
-	spill := start>>startBits != 0 || r.status >= spilled ||
-		uint32(r.owner>>ownerBits)|uint32(slot.resource>>resourceBits)|uint32(slot.choice>>rowChoiceBits)|uint32(r.source>>annexSourceBits)|r.bits&allFlags&^rowFlags != 0
+	spill := start>>startBits|uint64(uint32(r.owner>>ownerBits)|uint32(r.source>>annexSourceBits)|r.bits&^fitting) != 0 || r.status >= spilled
 	if spill {
 		first |= uint64(spilled) << rowFlagBits
 	} else {

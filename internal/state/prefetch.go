@@ -20,22 +20,16 @@ type batch struct {
 	grants    []grant   // the slots from that one on
 	places    []slotRef // of those and of the ones that edits will release
 
-	counted, loose, countedEdits, looseEdits, puts stepList
+	counted, loose, countedEdits, looseEdits, puts stepSet
 }
 
-// A stepList has some steps of a batch, in order.
-type stepList struct {
-	list  [preparedMax + 1]uint8
-	count uint8
-}
+// A stepSet has a bit for each of some steps of a batch.
+type stepSet uint64
 
-// addIf has no branch.
-func (l *stepList) addIf(i int, form, flags, wanted byte) {
-	l.list[l.count%(preparedMax+1)] = uint8(i)
-	l.count += uint8((uint32(form&flags^wanted) - 1) >> 31)
+func (set stepSet) all(yield func(uint8) bool) {
+	for ; set != 0 && yield(uint8(bits.TrailingZeros64(uint64(set)))); set &= set - 1 {
+	}
 }
-
-func (l *stepList) all() []uint8 { return l.list[:l.count] }
 
 func (b *batch) step(i uint8) *followStep { return &b.steps[i%preparedMax] }
 
@@ -61,17 +55,21 @@ func (f *follower) prepare(from int) {
 
 func (f *follower) sortSteps(commits []numberedCommit) {
 	b, last := &f.batch, &commits[len(commits)-1]
-	b.counted.count, b.loose.count, b.countedEdits.count, b.looseEdits.count, b.puts.count = 0, 0, 0, 0, 0
+	var forms [preparedMax]byte
 	for i := range commits {
-		c := &commits[i]
-		b.steps[i] = followStep{numberedCommit: c, usual: !c.has(formWhole)}
-		b.counted.addIf(i, c.form, formCounted, formCounted)
-		b.loose.addIf(i, c.form, formCounted|formWhole, 0)
-		b.countedEdits.addIf(i, c.form, formCountedTarget, formCountedTarget)
-		b.looseEdits.addIf(i, c.form, formTarget|formCountedTarget, formTarget)
-		b.puts.addIf(i, c.form, formPut, formPut)
+		c, s := &commits[i], b.step(uint8(i))
+		s.numberedCommit, s.usual, s.own, forms[i%preparedMax] = c, !c.has(formWhole), noKey, c.form
 		fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
+	with := func(form byte) (set stepSet) {
+		const each, gather = 0x0101010101010101, 0x0102040810204080
+		for i := 0; i < len(commits); i += 8 {
+			set |= stepSet(little.Uint64(forms[i:])>>bits.TrailingZeros8(form)&each*gather>>56) << i
+		}
+		return set
+	}
+	b.counted, b.countedEdits, b.puts = with(formCounted), with(formCountedTarget), with(formPut)
+	b.loose, b.looseEdits = (1<<len(commits)-1)&^b.counted&^with(formWhole), with(formTarget)&^b.countedEdits
 	b.firstSlot = commits[0].firstSlot
 	slots := f.from.slots[b.firstSlot : last.firstSlot+uint32(last.slots)]
 	b.grants = resize(b.grants, len(slots))
@@ -82,17 +80,17 @@ func (f *follower) sortSteps(commits []numberedCommit) {
 
 func (f *follower) fetchNames() {
 	q, ids := &f.ahead, f.names.ids
-	for _, i := range f.loose.all() {
+	for i := range f.loose.all {
 		s := f.step(i)
 		s.ownHash = hashText(f.from.text(s.id, s.booking))
 		ids.loose.fetchEntry(q, s.ownHash)
 	}
-	for _, i := range f.looseEdits.all() {
+	for i := range f.looseEdits.all {
 		s := f.step(i)
 		s.bookHash = hashText(f.from.text(s.booking, s.tail))
 		ids.loose.fetchEntry(q, s.bookHash)
 	}
-	for _, i := range f.countedEdits.all() {
+	for i := range f.countedEdits.all {
 		s := f.step(i)
 		if n := f.meanings.clients[s.target].number; n != 0 {
 			ids.fetchPageOf(q, n-1, s.targetCounter, true)
@@ -103,13 +101,13 @@ func (f *follower) fetchNames() {
 
 func (f *follower) fetchPages() {
 	q, ids := &f.ahead, f.names.ids
-	for _, i := range f.countedEdits.all() {
+	for i := range f.countedEdits.all {
 		s := f.step(i)
 		if n := f.meanings.clients[s.target].number; n != 0 {
 			f.ledger.fetchPage(q, ids.fetchPageOf(q, n-1, s.targetCounter, false))
 		}
 	}
-	for _, i := range f.looseEdits.all() {
+	for i := range f.looseEdits.all {
 		if n, ok := ids.loose.fetchGroup(q, f.step(i).bookHash); ok {
 			fetchText(q, ids.loose.groups[n/pageSize].spellings)
 			f.ledger.fetchPage(q, ids.loose.groups[n/pageSize].first)
@@ -121,29 +119,33 @@ func (f *follower) fetchPages() {
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
 func (f *follower) findKeys() {
 	q, ids := &f.ahead, f.names.ids
-	for _, i := range f.counted.all() {
+	for i := range f.counted.all {
 		if s := f.step(i); s.usual || OutcomeOf(f.from.text(s.rest, s.end)) != Declined {
 			s.own = f.countedKey(s.client, s.counter)
 			s.key = s.own
 		}
 	}
-	for _, i := range f.loose.all() {
+	for i := range f.loose.all {
 		s := f.step(i)
 		s.own = ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
 		s.key = s.own
 	}
-	for _, i := range f.countedEdits.all() {
+	for i := range f.countedEdits.all {
 		s := f.step(i)
 		s.key = f.countedKey(s.target, s.targetCounter)
 		f.ledger.fetchRow(q, s.key)
 	}
-	for _, i := range f.looseEdits.all() {
+	for i := range f.looseEdits.all {
 		s := f.step(i)
 		s.key = ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
 		f.ledger.fetchRow(q, s.key)
 	}
+	last := noKey
 	for i := range f.steps[:f.to-f.batch.from] {
-		f.ledger.fetchRow(q, f.steps[i].own)
+		if own := f.steps[i].own; own != last+1 { // or else its row is beside the last one
+			f.ledger.fetchRow(q, own)
+		}
+		last = f.steps[i].own
 	}
 	q.load()
 }
@@ -157,11 +159,9 @@ func (f *follower) findSlots() {
 			b.places = append(b.places, slotRef{start: g.Start, resource: g.resource})
 		}
 	}
-	for _, edits := range [...]*stepList{&b.countedEdits, &b.looseEdits} {
-		for _, i := range edits.all() {
-			if held, ok := f.ledger.fetchAnnex(q, f.step(i).key); ok {
-				b.places = append(b.places, held)
-			}
+	for i := range (b.countedEdits | b.looseEdits).all {
+		if held, ok := f.ledger.fetchAnnex(q, f.step(i).key); ok {
+			b.places = append(b.places, held)
 		}
 	}
 	for _, s := range b.places {
@@ -183,7 +183,7 @@ func (f *follower) findResourceOf(slot int) (ok bool) {
 }
 
 func (f *follower) fetchPuts() {
-	for _, i := range f.puts.all() {
+	for i := range f.puts.all {
 		s := f.step(i)
 		var n resourceNumber
 		if n, s.usual = f.resource(s.target); s.usual {
@@ -337,11 +337,9 @@ func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
 
 // fetchBounds is for a short list. A search of a long one touches few of its lines, and such a calendar is busy enough to be in the cache.
 func (c *calendar) fetchBounds(q *fetcher) {
-	if n := len(c.leaves); n > 0 {
-		first, size := unsafe.Pointer(unsafe.SliceData(c.leaves)), int(unsafe.Sizeof(branch{}))
-		for _, i := range [...]int{0, n / 3, n - 1 - n/3, n - 1} {
-			q.line(unsafe.Add(first, i*size))
-		}
+	if n := uintptr(len(c.leaves)); n > 0 {
+		const size = unsafe.Sizeof(branch{})
+		q.four(uintptr(unsafe.Pointer(unsafe.SliceData(c.leaves))), n/3*size, (n-1-n/3)*size, (n-1)*size)
 	}
 }
 
@@ -350,9 +348,7 @@ func (c *calendar) fetchLeaf(q *fetcher, m Minute) (n uint32) {
 	if len(c.leaves) > 0 {
 		n = uint32(c.searchLeaves(m))
 		l := c.leaves[n].leaf
-		for line := range unsafe.Sizeof(*l) / lineBytes {
-			q.line(unsafe.Add(unsafe.Pointer(l), line*lineBytes))
-		}
+		q.four(uintptr(unsafe.Pointer(l)), lineBytes, 2*lineBytes, 3*lineBytes)
 	}
 	return n
 }
