@@ -26,12 +26,7 @@ type extraKey struct {
 	key
 }
 
-func (t *Tables) extra(kind extraKind, k key) string {
-	if e := t.ledger.opened(k); e != nil { // this is part, less one call
-		return e.parts[kind.part()]
-	}
-	return t.ledger.storedPart(k, kind.part())
-}
+func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, kind.part()) }
 
 func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
 	t.writes.key(k)

@@ -15,6 +15,7 @@ type usualCommit struct {
 	labels          owner
 	source          sourceNumber
 	attributes      string
+	tail            Effect // the row from its note on
 
 	hasOrder, hasWant bool
 	parts             Parts
@@ -33,7 +34,7 @@ type usualCommit struct {
 // applyUsual reports false if it has left the commit alone.
 func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	u, l := &f.usual, &f.ledger
-	if s.row&^rowKnown&^statusFlags != rowChanged || s.outcome >= Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
+	if s.row&rowChanged == 0 || s.outcome >= Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
 		return false
 	}
 	e, status := &u.entry, Status(s.row&statusFlags)
@@ -72,7 +73,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		u.orders = appendDropped(u.orders[:0], e.parts[orders.part()])
 		e.setPart(orders.part(), frozen(u.orders))
 	}
-	if u.hasOrder || u.hasWant {
+	if e.setPart(requests.part(), u.tail.Request); u.hasOrder || u.hasWant {
 		f.addWord(s, e)
 	}
 
@@ -81,7 +82,10 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.writes.key(s.own)
 		f.noteEdit(s.key, commit)
 	}
-	if l.texts = l.texts[:0]; u.hasOrder {
+	if l.texts = l.texts[:0]; status == StatusActive && (u.tail.Request != "" || !s.rowIsCounted()) && endOfGrants(u.grants) > f.season.Before {
+		f.nameRequest(or(u.booking, u.id), f.from.glossary.text(incidentTerm, s.incident), u.tail.Request)
+	}
+	if u.hasOrder {
 		f.recordOrder(Target{BookingTable, u.booking}, u.by, u.id, u.parts, u.lines)
 	}
 	if u.hasWant {
@@ -89,17 +93,21 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		c.Attributes = u.attributes
 		f.hearWant(c, or(u.booking, u.id), &u.want, Word{By: u.by, ID: u.id, Lines: u.lines})
 	}
-	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
-		f.meanings.clients[s.client].noted = f.clients.note(u.id, u.by, s.cause)
-	}
+	f.noteClient(s)
 	return true
+}
+
+func (f *follower) noteClient(s *followStep) {
+	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
+		f.meanings.clients[s.client].noted = f.clients.note(f.usual.id, f.usual.by, s.cause)
+	}
 }
 
 // loadUsual reports whether a booking has a row, and no part that an edit would have to look into.
 func (f *follower) loadUsual(k key, e *entry) bool {
 	if f.ledger.isShelved(k) {
 		return false
-	} else if f.ledger.load(k, e); !e.hasRow() || e.has&(1<<requests.part()|1<<needs.part()) != 0 {
+	} else if f.ledger.load(k, e); !e.hasRow() || e.parts[needs.part()] != "" {
 		return false
 	} else if notices := e.parts[noticeList]; notices != "" {
 		all := ReadRow(notices)
@@ -122,11 +130,11 @@ func (f *follower) addWord(s *followStep, e *entry) {
 			e.setPart(orders.part(), frozen(row))
 		}
 	}
-	if !u.hasWant {
+	if !u.hasWant || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
 		return
 	}
-	id, counted := or(u.booking, u.id), s.has(formCountedTarget) || s.form&(formCounted|formTarget) == formCounted
-	if g := f.from.glossary; (counted || NumberKey(id) == id) && (!f.names.numbered || f.namedHome(id, Labels{u.by, "", g.text(incidentTerm, s.incident)}) == noKey) {
+	id, labels := or(u.booking, u.id), Labels{Owner: u.by, Incident: f.from.glossary.text(incidentTerm, s.incident)}
+	if (s.rowIsCounted() || NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
 		f.locate(&u.want, u.attributes)
 		if u.want.Cause == CauseDiverted || u.booking == "" {
 			u.edit = u.edit[:0]
@@ -153,9 +161,9 @@ func (f *follower) clientHash(s *followStep) uint32 {
 
 func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	u, n := &f.usual, f.from
-	if s.has(formTail) {
-		note := ReadRow(n.text(s.tail, s.rest))
-		if note.Text(); !note.Done() {
+	if t := &u.tail; s.has(formTail) || s.row >= rowRare || t.Status != 0 {
+		t.Note, t.Owner, t.Maker, t.Noted, t.Version, t.Made, t.Request, t.Status = "", "", "", "", "", 0, "", 0
+		if !f.readUsualTail(s) {
 			return false
 		}
 	}
@@ -164,16 +172,37 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 		f.ids = n.appendBooking(f.ids, s.numberedCommit)
 		u.booking = frozen(f.ids[len(u.id):])
 	}
-	if s.has(formTarget) == (s.key == s.own) || !s.has(formCountedTarget) && s.form&(formCounted|formTarget) != formCounted && hasMixedCase(or(u.booking, u.id)) {
+	if s.has(formTarget) == (s.key == s.own) {
 		return false
 	}
-	u.commit, u.by, u.grants, u.labels, u.source = commit, f.by(s), f.grantsOf(s), f.ownerOf(s), f.source(s)
+	if u.commit, u.by, u.grants, u.source = commit, f.by(s), f.grantsOf(s), f.source(s); u.tail.Maker == "" && u.tail.Noted == "" {
+		u.labels = f.ownerOf(s)
+	} else {
+		u.labels = f.names.owners.label(labelRow{f.labelsOf(s), u.tail.Maker, u.tail.Noted})
+	}
 	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.has(formOrder), false, s.parts, n.linesOf(s.numberedCommit), u.notice.row[:0]
 	if s.has(formRest) || s.effects != s.numberedEffects() {
 		return f.readUsualRest(s) && u.parts&ByPlan == 0
 	}
 	u.attributes = ""
 	return u.parts&ByPlan == 0
+}
+
+// readUsualTail leaves the tail a status if it has read anything. It gives up at a row that is not the author's, or that an earlier write has made so.
+func (f *follower) readUsualTail(s *followStep) bool {
+	if !s.has(formTail) {
+		return s.row < rowRare
+	}
+	t, in := &f.usual.tail, ReadRow(f.from.text(s.tail, s.rest))
+	t.setRowFlags(s.row)
+	t.Slots = resize(t.Slots, int(s.slots)) // only their number is checked
+	in.bookingTail(t, s.row)
+	return in.Done() && t.Owner == "" && t.Version == "" && (t.Made == 0 || s.has(formTarget))
+}
+
+// rowIsCounted reports whether the id of the booking whose row a commit has is a CLIENT:COUNTER.
+func (s *shape) rowIsCounted() bool {
+	return s.has(formCountedTarget) || s.form&(formCounted|formTarget) == formCounted
 }
 
 func (f *follower) readUsualRest(s *followStep) bool {
@@ -224,8 +253,6 @@ func (f *follower) applyPut(s *followStep, commit uint64) bool {
 		u.edit, entries = f.names.lines.appendEdit(u.edit[:0], f.clientHash(s), s.counter, u.by, f.from.linesOf(s.numberedCommit))
 		f.deferPut(n, s.parts, u.edit, entries)
 	}
-	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
-		f.meanings.clients[s.client].noted = f.clients.note(u.id, u.by, s.cause)
-	}
+	f.noteClient(s)
 	return true
 }

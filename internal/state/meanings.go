@@ -109,13 +109,17 @@ func (f *follower) findResource(n term) (resourceNumber, bool) {
 }
 
 func (f *follower) ownerOf(s *followStep) owner {
-	terms, g := ownerCombination(s.numberedCommit), f.from.glossary
+	terms := ownerCombination(s.numberedCommit)
 	o := owner(f.meanings.combined.find(terms))
 	if o == 0 {
-		o = f.names.owners.label(labelRow{Labels: Labels{f.by(s), g.text(crewTerm, s.crew), g.text(incidentTerm, s.incident)}})
+		o = f.names.owners.label(labelRow{Labels: f.labelsOf(s)})
 		f.meanings.combined.add(terms, uint32(o))
 	}
 	return o
+}
+
+func (f *follower) labelsOf(s *followStep) Labels {
+	return Labels{f.by(s), f.from.glossary.text(crewTerm, s.crew), f.from.glossary.text(incidentTerm, s.incident)}
 }
 
 func (f *follower) source(s *followStep) sourceNumber {

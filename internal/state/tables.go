@@ -158,12 +158,7 @@ func (t *Tables) Revocations() Revocations { return t.revoked.Fork() }
 // Passed implements Reader.
 func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
 
-func (t *Tables) record(k key) record {
-	if e := t.ledger.opened(k); e != nil { // this is get, less one call
-		return e.record
-	}
-	return t.ledger.stored(k)
-}
+func (t *Tables) record(k key) record { return t.ledger.get(k) }
 
 func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
