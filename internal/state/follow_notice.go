@@ -4,7 +4,7 @@ import "encoding/binary"
 
 // In a mass return every other commit has a notice, and nearly always that is its author's, of the booking whose row it has just
 // changed. All that post needs for such a one is in the commit. So a follower packs it straight from the effect's bytes, most of
-// which it only copies. TestAFollowerAgreesOnAlteredResults compares the row with the one that post makes.
+// which it only copies. TestTheShortCutAgreesOnDrawnResults compares the row with the one that post makes.
 
 // A packedNotice is the row that post would store.
 type packedNotice struct {

@@ -5,7 +5,7 @@ package state
 // journal/applying-in-half-the-time.md has the figures.
 //
 // This is a second statement of what view.apply, putBooking and replaceRow do for such a commit, and whoever changes those must look here.
-// It gives up, with nothing changed, at anything else. TestAFollowerAgreesOnAlteredResults and TestTheShortCutLeavesTheSameTables compare the two.
+// It gives up, with nothing changed, at anything else. TestTheShortCutAgreesOnDrawnResults compares the two.
 
 // A usualCommit is what has been read of one.
 type usualCommit struct {
