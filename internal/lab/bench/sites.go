@@ -81,6 +81,8 @@ const (
 	awaySent, awayWrites, awayFor = 3, 500, 7 * 24 * time.Hour
 	// The stretch after a kill lasts for killedFor.
 	killedFor = 10 * time.Second
+	// dialingMax holds in the return, which the rig could not otherwise carry. The first linking has no such bound.
+	dialingMax = 256
 )
 
 type sitesRun struct {
@@ -88,6 +90,7 @@ type sitesRun struct {
 	variant SitesOptions
 	report  SitesReport
 
+	crowd         *standin.Crowd
 	ranked        []*replica // the voters, the first primary first
 	trucks        []*standIn
 	witness, away *standIn
@@ -136,7 +139,7 @@ func (s *sitesRun) enrol(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.witness = new(standIn)
+	s.crowd, s.witness = crowd, new(standIn)
 	if s.trucks, err = s.newStandIns(crowd, s.variant.Sites+1, true, &s.harness.link, s.variant.QUIC); err != nil {
 		return err
 	}
@@ -368,6 +371,7 @@ func (s *sitesRun) timeDark(ctx context.Context) error {
 		return err
 	}
 	s.unlink()
+	s.crowd.DialingMax.Store(dialingMax)
 	perTruck, followed := max(int(trucksShare*float64(s.variant.Dark))/len(s.trucks), 1), s.witness.State().LogBytes
 	backlogs := perTruck * len(s.trucks)
 	s.say("the trucks are dark, and accept %d writes each", perTruck)

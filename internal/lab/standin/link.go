@@ -105,7 +105,7 @@ func (l *link) raise() {
 
 // dial runs one connection to its end.
 func (s *Site) dial(ctx context.Context, target topology.Target) {
-	conn, err := s.transport.Dial(ctx, target.Addr, false)
+	conn, err := s.connect(ctx, target.Addr)
 	if err != nil {
 		return
 	}
@@ -127,6 +127,16 @@ func (s *Site) dial(ctx context.Context, target topology.Target) {
 	writer.Go(func() { s.write(ctx, l, greeting) })
 	s.read(l)
 	end()
+}
+
+// connect gives up at once while the crowd has as many handshakes under way as it may.
+func (s *Site) connect(ctx context.Context, addr string) (*peer.Conn, error) {
+	c := s.crowd
+	defer c.dialing.Add(-1)
+	if n, most := c.dialing.Add(1), c.DialingMax.Load(); most > 0 && n > most {
+		return nil, peer.ErrSurplus
+	}
+	return s.transport.Dial(ctx, addr, false)
 }
 
 // open returns the first messages of a link, or nil if it is not wanted.

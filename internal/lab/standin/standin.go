@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"emberline/client"
@@ -26,6 +27,11 @@ import (
 
 // A Crowd is what some stand-ins have in common.
 type Crowd struct {
+	// DialingMax bounds the dials under way, unless it is zero. Each takes this process a millisecond
+	// or two, and thousands at once would hold up the emulated links between the voters.
+	DialingMax atomic.Int32
+	dialing    atomic.Int32
+
 	authority *trust.Authority
 	token     string
 	voters    []wire.Member
