@@ -48,11 +48,10 @@ type Link struct {
 	peer     *topology.Peer
 	session  *antientropy.Session
 	kind     antientropy.Kind
-	awake    bool          // the shell will step Writable without another Wake
-	inSites  bool          // it is among wakeLists.sites
-	trickles bool          // see uplink.go
-	offBeat  time.Duration // likewise
-	waits    bool          // and among wakeLists.waiting
+	awake    bool // the shell will step Writable without another Wake
+	inSites  bool // it is among wakeLists.sites
+	trickles bool // see uplink.go
+	waits    bool // and among wakeLists.waiting
 	closed   bool
 	cloned   bool // the peer's key is in use on another machine too
 
@@ -210,7 +209,6 @@ func (ls *links) fileAsSite(l *Link) (unlisted bool) {
 	if unlisted = l.peer.IsLaptop() && l.dialed == nil; unlisted {
 		ls.listed.remove(l)
 		ls.unlisted.add(l)
-		l.offBeat = offBeat(l.number, len(ls.unlisted))
 	}
 	return unlisted
 }

@@ -1,7 +1,5 @@
 package replica
 
-import "time"
-
 // An office's uplink is shared evenly among the connections that would fill it. If a thousand trucks fetch the log at once,
 // the commit group gets a thousandth, and their own writes commit at that pace. So only some lone replicas that are far
 // behind have a turn at a time. The rest get a trickle, and their receipts. See journal/a-thousand-sites.md.
@@ -29,10 +27,4 @@ func (r *Replica) reviewTurns() {
 	if r.fetchersMax = max(len(r.links.fetching), fetchersMin) + fetchersGrowth; r.db.log.Uncommitted() > waitingMax {
 		r.fetchersMax /= 2
 	}
-}
-
-// offBeat spreads the frames of one beat over most of it, if there are many links. All at once they would hold the commit group up.
-func offBeat(number uint64, links int) time.Duration {
-	const step, stepsMax, linksPerStep = 4 * time.Millisecond, 28, 16
-	return time.Duration(number%uint64(min(links/linksPerStep+1, stepsMax))) * step
 }
