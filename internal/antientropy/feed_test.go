@@ -83,6 +83,19 @@ func TestReceiptsAreFoundBeyondPagesWithoutAny(t *testing.T) {
 	}
 }
 
+// It lost power before the results of its last writes had come.
+func TestTheReceiptsOfASiteThatWasAwayAreNotSoughtInAllThatItHasMissed(t *testing.T) {
+	l := newFedLog(t)
+	l.grow(20, 2)
+	l.grow(2*searchedMax, 1)
+	opened := opening{l.head(), bayou.Vector{2: 20}}
+	l.grow(20, 2)
+	e := &Excerpt{index: l.index, sign: func(*wire.Receipts) {}, upTo: l.head(), sent: bayou.Vector{2: 0}, last: bayou.Vector{2: uint64(l.head())}, opening: opened}
+	if m, err := e.message(); err != nil || len(m.List) != 40 || l.index.pages.Len() > 3 {
+		t.Errorf("%d receipts were found in %d pages: %v", len(m.List), l.index.pages.Len(), err)
+	}
+}
+
 func TestALinkGoesOnUnaskedOnlyWhileItsPeerIsFarBehind(t *testing.T) {
 	l := newFedLog(t)
 	l.grow(20_000, 1)

@@ -39,9 +39,23 @@ type receipting struct {
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
 	pursuit    pursuit
-	// How far the log and the peer's streams had come when the link opened.
-	headAtHello  bayou.CSN
-	finalAtHello bayou.Vector
+	opening    opening
+}
+
+// An opening is how far the log and the peer's streams had come when the link opened.
+type opening struct {
+	head  bayou.CSN
+	final bayou.Vector
+}
+
+// precedes reports whether all the receipts of some streams that come after the given writes are of later commits.
+func (o opening) precedes(streams, sent bayou.Vector) bool {
+	for stream := range streams {
+		if final, known := o.final[stream]; !known || sent[stream] < final {
+			return false
+		}
+	}
+	return true
 }
 
 // A pursuit is the sending of commits to a peer since it last had about all. It shows how long the rest will take.
@@ -87,9 +101,9 @@ func (s *Session) nextAsk(t Terms) (ask wire.Ask) {
 }
 
 func (s *Session) noteHello() {
-	s.headAtHello, s.finalAtHello = s.log.Head().Commit, bayou.Vector{}
+	s.opening = opening{s.log.Head().Commit, bayou.Vector{}}
 	for _, tip := range s.tips[:min(len(s.tips), followedStreamsMax)] {
-		s.finalAtHello[tip.Stream] = s.log.Final(tip.Stream)
+		s.opening.final[tip.Stream] = s.log.Final(tip.Stream)
 	}
 }
 
@@ -104,8 +118,8 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 		}
 		if s.wanted[n.Stream] = n.Seq; s.log.IsCommitted(bayou.Name{Stream: n.Stream, Seq: n.Seq + 1}) {
 			var from bayou.CSN
-			if final, known := s.finalAtHello[n.Stream]; known && n.Seq >= final {
-				from = s.headAtHello // which spares a standby that takes over all the commits that the site has missed
+			if s.opening.precedes(bayou.Vector{n.Stream: n.Seq}, s.wanted) {
+				from = s.opening.head
 			}
 			s.searched, s.excerpt = min(s.searched, from), s.excerpt.abandon()
 		}
@@ -138,7 +152,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 	}
 	e := &Excerpt{
 		index: s.feed.index, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
-		sent: bayou.Vector{}, last: bayou.Vector{},
+		sent: bayou.Vector{}, last: bayou.Vector{}, opening: s.opening,
 	}
 	for stream, seq := range s.wanted {
 		if last := s.log.Final(stream); last > seq {
@@ -160,7 +174,8 @@ type Excerpt struct {
 	sign        Signer
 	after, upTo bayou.CSN
 	sent, last  bayou.Vector // of the streams that have receipts to come
-	abandoned   bool         // the search must start again, for a stream that was asked for since
+	opening     opening
+	abandoned   bool // the search must start again, for a stream that was asked for since
 }
 
 func (e *Excerpt) abandon() *Excerpt {
@@ -175,6 +190,9 @@ func (e *Excerpt) message() (m wire.Receipts, err error) {
 	var size bayou.Size
 search:
 	for stop := e.after + searchedMax; e.after < min(stop, e.upTo) && len(e.last) > 0; {
+		if e.after < e.opening.head && e.opening.precedes(e.last, e.sent) { // which spares it all the commits that the site has missed
+			e.after, stop = e.opening.head, e.opening.head+searchedMax
+		}
 		found, end, err := e.index.find(e.after, e.upTo, e.sent)
 		if err != nil {
 			return m, err
