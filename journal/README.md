@@ -162,6 +162,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [coding-the-log-once](coding-the-log-once.md): one chain of frames for all sites, how a link joins it, and why the first design coded the log seven times.
 - [turning-to-the-standby](turning-to-the-standby.md): five reasons why a camp stood still when its office was lost.
 - [no-step-walks-all-links](no-step-walks-all-links.md): which links a voter looks at after a step, and what still grows with the sites.
+- [sharing-the-sites](sharing-the-sites.md): how sites leave a slow voter, and why the voters decide who moves.
+- [a-thousand-sites](a-thousand-sites.md): handshakes that pushed each other out, a log that crowded out the commit group, and what a site costs.
 - [rows-between-voters](rows-between-voters.md): proposals go as columns only while a link is the limit.
 - [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
 - [replies](replies.md): a camp's own results, coded against its requests.

@@ -11,7 +11,7 @@
 - The stages are packages, read from the voters' profiles. The prototype matched twenty function names, which a rebuild would have broken at once.
 - The offices make 3,000 requests a second, as in the real run. The prototype made 200, and so concluded that clients hardly hold the lock. With 3,000, df787f13's offices waited 2.6 to 9.5 s at p99.
 
-**What it can't show.** It says nothing about camps. Its links are TCP, without loss, and it turns to another voter only after 5 s of silence. Its cores are twice as fast as [the virtual machines'](where-the-time-goes.md), and none of its voters is slow unless `--cores` makes one so.
+**What it can't show.** It says nothing about camps. Its links are TCP, without loss, and until [it ran the real router](sharing-the-sites.md) it turned to another voter only after 5 s of silence. Its cores are twice as fast as [the virtual machines'](where-the-time-goes.md), and none of its voters is slow unless `--cores` makes one so.
 
 ## Figures
 

@@ -61,5 +61,5 @@ We suspected that a camp which sends writes again would take the answer "I have 
 
 - The gap is 0.7 s to be sure, and 0.6 for the round trip. Only sending everything twice would close it.
 - What a lost voter had read and not yet passed on goes up again. A voter reads uploads ahead, so that can be most of a backlog. It costs bytes, but the uplink is idle by then.
-- A camp doesn't leave a voter that is alive and feeds it slowly. Nor does anything even out what the lot gives each voter: in one return of 58 camps, one survivor sent nearly twice as much as another.
+- A voter that is alive but slow, and uneven shares, have [an entry of their own](sharing-the-sites.md).
 - A returning link is idle for its first 1.8 s, which are three round trips: TCP's first packet, QUIC's handshake and the Hello. Early data in a resumed handshake would save one.

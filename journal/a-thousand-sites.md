@@ -1,0 +1,70 @@
+# A thousand sites
+
+**Decision.** A voter answers handshakes on a quarter of its cores, and turns newcomers away when it has 1,024 (`node/handshakes.go`). Only some lone replicas fetch a long log at a time (`replica/uplink.go`), and short backlogs wait for their turn once there are many (`replica/admit`).
+[Its usual steps](no-step-walks-all-links.md) look at no link to a lone replica but their own.
+
+**Figure.** All from stand-ins on `leo`, with three quarters of 3,000 writes a second from the trucks:
+
+@@TABLE@@
+
+**We would undo** the turns at the uplink if offices had routers that put the voters' own traffic first.
+
+## The rig
+
+`emberlab bench sites` runs three real voters and [stand-ins](the-stand-in-rig.md) for the trucks. They dial and choose voters with the real `Policy` and `Router`, so a storm of dials or a change of voter is the product's own.
+A stand-in sees only which commits a frame has. One of them, the *witness*, decodes the log for all, and so each knows when its own results came. The model judges the whole log.
+
+These runs had 12 cores of a shared machine whose load was 80 to 110. The voters took about 4.7 of them, and the rig 3.9. **The emulated links between the offices run in the rig's process,** so whatever holds that up also holds up commits.
+The report's `generator_late_p99_ms` shows how late the rig ran. The links are TCP unless `--quic` is given.
+
+The first run ran out of open files, since each link through a proxy takes three. A stand-in now dials into the emulated network directly.
+
+## What stopped a return, in order
+
+Each row adds to the one above. All sites are dark for 900,000 writes. These are single runs.
+
+| | sites, and each office's Mbit/s | own results | everything; over the uplinks' floor | offices' p99 |
+|-|-|-|-|-|
+| As it was, but for the walks | 2,000, 1,000 | 12 trucks had them after 30 s; stopped at 65 s | | |
+| Newcomers are turned away; every part of a handshake takes turns | 2,000, 1,000 | 90 s | 101 s; 2.1 | 24 s |
+| Only the first answer takes turns; turns at the uplink; short backlogs wait | 2,000, 1,000 | about 60 s | about 80 s | 4 s |
+| Stand-ins code their backlogs while dark | 1,000, 500 | 27 s | 52 s; 1.23 | 3.1 s |
+| The same | 2,000, 1,000 | stopped at 80 s | | |
+@@LAST@@
+
+**Handshakes pushed each other out.** At 1,024 the oldest gave way, which is right against strangers who hold connections open. But 2,000 trucks dial a voter every 200 ms, so each handshake was closed just before it ended, and its truck dialed again.
+A newcomer is now turned away unless it comes from an address with fewer handshakes than another's, or the oldest is 4 s old. A site that is hung up on leaves that voter alone for about a second.
+
+**Our first mend was a second collapse.** Handshakes took turns at a quarter of the cores between any two reads or writes. Each then queued five times behind all the others, and most ran out their 10 s: a voter did seven times the work that its links needed.
+Now only the answer to the first message waits. That paces the rest, and a handshake that has cost anything goes on to its end.
+
+**The log crowded out the commit group.** An uplink is shared by connection, and the primary's two to its followers stood beside 667 that each wanted 8 MB. Trucks' own results waited for everybody's download.
+We weighed a setting for the uplink's rate, which operators would get wrong, and feeding nobody until all backlogs are in, which leaves the uplink idle and makes sites blame their voter after 20 s.
+Instead 32 lone replicas have a turn, 8 more each second, and half as many whenever 512 writes wait for commits. The rest get a frame every 2 s, and their receipts. Camps never wait.
+
+**A thousand trickles were a flood.** A sender may have 1,000 writes under way without room in the voter's window, and each truck had fewer. All senders together may now overdraw it by 4,000. We did not time this apart from the turns.
+
+**The rig itself.** Two thousand stand-ins that code a backlog each, or shake hands, have the work of two thousand machines. The offices' links then fell silent for over 2.5 s, the voters lost each other, and trucks without a primary dialed all the more.
+So stand-ins code their backlogs beforehand, and have at most 256 dials under way in the return. The first linking has no such bound.
+
+## What a site costs
+
+@@COST@@
+
+Of a primary's 1.5 cores at 2,000 sites, 0.28 send frames, 0.25 decode and check the trucks' writes one by one, and 0.3 are under the lock. A stream's first write costs 3 ms more, by design. A site that has returned keeps 0.7 MB of coders' models for as long as its link lasts.
+
+**The uplink is the limit.** Every site gets the whole log, so 2,000 sites at 3,000 writes a second take 530 Mbit/s, and their return 16 GB. Only relays, or replicas that hold a part, would change that.
+
+@@BEAT@@
+
+## A truck that has lost the primary
+
+A camp's hub tries up to 64 other camps in its first second, and again every 10 s. If the offices go dark, 2,000 trucks would bring each of 58 camps 200 handshakes a second over its satellite link.
+A lone replica tries one camp a second. After a camp that answers and has no way either, it waits 4 s, and then twice as long each time, up to a minute. That leaves each camp a handshake in two seconds.
+It still comes to every camp. And a camp that answers searches quickly itself, and relays for the truck once it has found a way.
+
+## What is left
+
+- A return at 2,000 sites has not run with a processor for each truck, nor have that many links run by QUIC. A voter takes only 128 QUIC handshakes at a time, so most sites of a mass return keep to TCP for the life of their links.
+- A voter's own connection to another has no priority among handshakes.
+- Nothing bounds the trucks that one camp relays for.
