@@ -5,7 +5,14 @@
 
 **Figure.** All from stand-ins on `leo`, with three quarters of 3,000 writes a second from the trucks:
 
-@@TABLE@@
+| | sites | measured | target |
+|-|-|-|-|
+| p99 to a final result at an office | 2,000 | 0.33 s in three runs; up to 1.5 s in those in which the rig ran late | 0.3 s |
+| The same at a truck | 2,000 | 0.5 s | |
+| The primary's office is lost: the longest wait for a final result | 2,000 | 1.3 and 2.4 s at p99 | 5 s |
+| All return from the dark: own results | 1,000 | 27 s | 30 s |
+| Then everything, over what 500 Mbit/s at each office need | 1,000 | 1.23 | 1.3 |
+| A truck that has missed a million commits: its own results | | 0.5 s | 5 s |
 
 **We would undo** the turns at the uplink if offices had routers that put the voters' own traffic first.
 
@@ -30,7 +37,6 @@ Each row adds to the one above. All sites are dark for 900,000 writes. These are
 | Only the first answer takes turns; turns at the uplink; short backlogs wait | 2,000, 1,000 | about 60 s | about 80 s | 4 s |
 | Stand-ins code their backlogs while dark | 1,000, 500 | 27 s | 52 s; 1.23 | 3.1 s |
 | The same | 2,000, 1,000 | stopped at 80 s | | |
-@@LAST@@
 
 **Handshakes pushed each other out.** At 1,024 the oldest gave way, which is right against strangers who hold connections open. But 2,000 trucks dial a voter every 200 ms, so each handshake was closed just before it ended, and its truck dialed again.
 A newcomer is now turned away unless it comes from an address with fewer handshakes than another's, or the oldest is 4 s old. A site that is hung up on leaves that voter alone for about a second.
@@ -49,13 +55,18 @@ So stand-ins code their backlogs beforehand, and have at most 256 dials under wa
 
 ## What a site costs
 
-@@COST@@
+| sites | cores: the primary; a follower | a voter's memory; after the return | each office's uplink |
+|-|-|-|-|
+| 1,000 | 1.3 to 1.8; 1.0 to 1.3 | 0.4 GB; 1.5 GB | 100 Mbit/s |
+| 2,000 | 1.7 to 1.9; 1.3 to 1.6 | 0.6 GB; 2.0 GB | 175 Mbit/s |
+| 2,000 at two voters | 2.3; 1.9 | 0.8 GB | 245 Mbit/s |
 
-Of a primary's 1.5 cores at 2,000 sites, 0.28 send frames, 0.25 decode and check the trucks' writes one by one, and 0.3 are under the lock. A stream's first write costs 3 ms more, by design. A site that has returned keeps 0.7 MB of coders' models for as long as its link lasts.
+In a profile of the primary with 2,000 sites, 0.28 cores sent frames, 0.25 decoded and checked the trucks' writes one by one, and 0.3 were under the lock. A stream's first write costs 3 ms more, by design. A site that has returned keeps 0.7 MB of coders' models for as long as its link lasts.
 
 **The uplink is the limit.** Every site gets the whole log, so 2,000 sites at 3,000 writes a second take 530 Mbit/s, and their return 16 GB. Only relays, or replicas that hold a part, would change that.
 
-@@BEAT@@
+**The offices' p99** is 0.11 s with 30 sites, and its median hardly moves with 2,000. We suspected the beat, in which all links send at once, and spread their frames over 108 ms. In three pairs of runs the p99 was 0.65, 1.5 and 0.33 s without that, and 1.3, 1.3 and 0.49 with it, so we took it back.
+In those runs it followed the rig's own lateness, which was 0.11, 0.78, 0.08, 0.45, 0.76 and 0.23 s at p99. So the rig is the limit that we could see, and the voters had cores to spare.
 
 ## A truck that has lost the primary
 

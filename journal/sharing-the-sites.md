@@ -3,7 +3,7 @@
 **Decision.** Voters tell each other their loads, and decide which sites move (`topology/share.go`). A voter that lags far more than the rest says that it is *overloaded*, and all its sites turn to their standbys.
 One that has too many sites, or feeds them far more slowly than another voter does, *refers* some to a voter that it names.
 
-**Figure.** A voter that returns to 2,000 stand-in sites has its share again after about 15 s, of which 5 are its wait before it takes any. @@SLOW@@
+**Figure.** A voter that returns to 2,000 stand-in sites has its share again after about 15 s, of which 5 are its wait before it takes any. With a slow voter among three, 58 stand-in camps have the whole log after 10 to 12 s, where they took 23 to 27.
 
 **We would undo** the comparison of paces if sites with thin links were seen to be moved for nothing. Each such move costs a site about a round trip.
 
@@ -35,15 +35,28 @@ This works only because a follower now acknowledges proposals before it applies 
 **Pace.** A voter whose uplink is thin doesn't lag. So each notes the most bytes a second that it has sent to any one site which was far behind. If another's is three times its own, it refers half of those sites, waits for them to go, and measures again.
 It goes by the fastest site, since a slow one may have its own link or processor to blame. In the package's test, a voter with a starved processor gives up all 20 sites, and one whose uplink suits four gives up 10.
 
-**Number.** A voter with two sites more than the mean, or a sixteenth if that is more, refers the excess, 128 at a time. It picks sites that are up to date.
+**Number.** A voter with two sites more than the mean, or a sixteenth if that is more, refers the excess, 128 at a time. It picks sites that have been up to date for 10 s.
 
 A referred site has had all that it sent commit, so it sends nothing twice. It dials the named voter, turns to it once that has answered, and then finds a new standby. If it can't reach that voter it stays, and is not asked again for ten minutes.
 A site that leaves an overloaded voter does send again what had not reached the standby. That is wanted, since those writes were waiting at the slow one.
+
+## What leaving a slow voter gains
+
+These are three runs of each, in turns, of `bench voters --history 20000 --missed 20000 --backlog 8000 --link geo --withhold voter-3=80`, on 12 cores of a busy machine. One build had the rules of lag and pace switched off.
+
+| | the last camp has the log, s | the slow voter has it too, s | offices' p99, s |
+|-|-|-|-|
+| Sites stay | 23.4, 24.1, 27.0 | 26.4, 26.2, 30.1 | 19, 20, 22 |
+| They leave | 9.7, 11.2, 12.5 | 19.7, 20.9, 24.2 | 16, 18, 21 |
+
+The offices' figure is that of the slow voter's own clients, who stay.
 
 ## Wrong guesses
 
 Both paces were at first the best of the last 10 s. When all voters slowed down together, the first whose memory ran out saw the others as three times faster, and sent all 20 sites away. The same would have moved a mass return's slowest camp, just when it alone decides the time to settle.
 Another voter's pace now counts for only 5 s.
+
+At first any site that was nearly up to date could be moved for evenness. In a return of 58 camps that moved four in the last seconds, when a round trip counts most. Hence the 10 s.
 
 ## What is left
 

@@ -51,6 +51,11 @@ The same look showed that a voter guessed less for all but the first four sites 
 
 So the caution mostly put the overflow off, and made it worse when all probed at once. Sixteen now open at the full rate. An office with far too little uplink loses more in the first second, which could cost an election there; we have not seen one, but have not tried it with real packets.
 
+## Dials that outlive the cut
+
+In a later return of 58 camps, the median one sent 0.95 MB for a backlog of 0.25, and its uplink was full for the first 3 s. A hub that is cut off dials every other camp each 10 s, and the first dial of an address waits for 15 s. So when the link returned, 43 of them connected, shook hands and were thrown away.
+They are now called off as soon as a voter's TCP answers (`peer/visits.go`). That happens at most once in 30 s, or a voter that answers and is of no use would keep a camp from finding a relay.
+
 ## Wrong guesses
 
 The order was at first wholly by lot. One site in five then linked to two voters of one office, and needed a third handshake and 2 s more to have a standby of any use. With the offices alternating, the survivors get 37, 37 and 25% of a lost office's camps.

@@ -62,6 +62,9 @@ func (t *Transport) dial(ctx context.Context, addr string, local bool, attempt *
 		attempt.Abandon()
 		return nil, err
 	}
+	if !local && ctx.Value(visitKey{}) == nil {
+		t.visits.callOff(time.Now())
+	}
 	connecting := time.Since(dialed)
 	far := !local && connecting >= t.quic.roundTripMin
 	if far {

@@ -34,6 +34,7 @@ type Transport struct {
 	proxy          string
 	far            proxy.ContextDialer
 	quic           quicUse
+	visits         visits
 
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began

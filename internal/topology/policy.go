@@ -91,6 +91,8 @@ type Target struct {
 	Local bool
 	// Eager marks a hub's dial of a voter while a long backlog waits for the link to return.
 	Eager bool
+	// Visit marks a dial of another camp, which is in vain once a voter has answered.
+	Visit bool
 }
 
 // A Policy is one replica's choice of whom to dial.
@@ -251,7 +253,8 @@ func (p *Policy) outage(now, outOfTouch time.Duration) time.Duration {
 }
 
 func (p *Policy) targetOf(m wire.Member) Target {
-	return Target{Addr: m.Addr, Local: m.Site == p.dir.self.Site}
+	local := m.Site == p.dir.self.Site
+	return Target{Addr: m.Addr, Local: local, Visit: !local && !isVoter(m) && !isVoter(p.dir.self)}
 }
 
 // trySeeds dials the addresses whose owners are unknown. Each gets a head start on the

@@ -27,6 +27,8 @@ const (
 	referralsMax = 128
 	// A site is referred only once in referAgainAfter on one link.
 	referAgainAfter = 10 * time.Minute
+	// A site is moved for evenness only once it has been current for currentFor, and so never at the end of a return.
+	currentFor = 10 * time.Second
 	// calmFor lets the loads show the sites that have just moved.
 	calmFor = 2 * ReviewEvery
 
@@ -69,6 +71,7 @@ type Share struct {
 	Refer string // the voter that the site is to turn to, if any
 
 	referredAt time.Duration
+	current    time.Duration // for which it has been
 	sent       uint64
 	hungry     bool
 }
@@ -149,7 +152,9 @@ func (s *Sharer) measure(now time.Duration, sites []Site) {
 		if site.hungry && site.Hungry {
 			pace = max(pace, uint32(float64(site.Sent-site.sent)/(now-s.reviewedAt).Seconds())+1)
 		}
-		site.sent, site.hungry = site.Sent, site.Hungry
+		if site.sent, site.hungry, site.current = site.Sent, site.Hungry, site.current+ReviewEvery; !site.Current {
+			site.current = 0
+		}
 	}
 	if s.pacedInRow++; pace == 0 {
 		s.pacedInRow = 0
@@ -185,7 +190,7 @@ func (s *Sharer) evenOut(now time.Duration, sites []Site, others []Colleague) {
 	} else if excess < max(unevenMin, mean/unevenShare) {
 		return
 	}
-	s.refer(now, slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return !site.Current }), excess, others)
+	s.refer(now, slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return site.current < currentFor }), excess, others)
 }
 
 // refer names for each of so many sites the voter that then has the fewest.

@@ -108,6 +108,20 @@ func TestNoSiteIsMovedThatWouldLoseByItOrWouldNotHeed(t *testing.T) {
 	}
 }
 
+func TestNoSiteIsMovedAtTheEndOfAReturn(t *testing.T) {
+	w := newOffices(true, 40, 10, 0)
+	w.pass(time.Minute)
+	for i := range w.all[0].sites {
+		w.all[0].sites[i].Hungry, w.all[0].sites[i].Current = false, true
+	}
+	if w.pass(currentFor - ReviewEvery); w.moves > 0 {
+		t.Errorf("%d have been", w.moves)
+	}
+	if w.pass(currentFor); w.moves == 0 {
+		t.Error("nor is any later")
+	}
+}
+
 func TestAVoterThatFeedsSlowlyGivesUpSitesUntilItNoLongerDoes(t *testing.T) {
 	for what, c := range map[string]struct {
 		pace func(sites int) int

@@ -230,7 +230,11 @@ func (s *Site) due(l *link, heartbeat time.Duration) (messages []wire.Message, w
 
 func (s *Site) batchAfter(sent int) wire.Writes {
 	rest := s.writes[min(max(sent, s.final), len(s.writes)):]
-	return rest[:min(len(rest), antientropy.OfferQuota.Writes)]
+	n := min(len(rest), antientropy.OfferQuota.Writes)
+	for n > 0 && !rest[n-1].EndsRun() { // only that has a signature
+		n++
+	}
+	return rest[:n]
 }
 
 func (s *Site) read(l *link) {
