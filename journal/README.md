@@ -206,6 +206,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [plans](plans.md): a write with its own check and merge is one commit of ordinary steps; how the simulation judges it.
 - [duty-limits](duty-limits.md): judging only the time that a write adds, and what stands all the same.
 - [level-5](level-5.md): incidents, attributes, telling a crew and narrow rights, at no cost until they are used.
+- [level-5-for-users](level-5-for-users.md): listing tokens, keeping a fleet's other columns, warnings in an answer, and what each call costs.
+- [positions](positions.md): which of a tracker's reports become writes, and a cursor for a map.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
 - [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
 - [filling-after-a-return](filling-after-a-return.md): offers for thousands of requests, one row for a refilled loss, and the index of doubles.

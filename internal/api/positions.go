@@ -37,10 +37,15 @@ type sighting struct {
 	at    uint32
 }
 
+// mattersBeside reports whether a sighting should replace the recorded one. A short way counts only after an hour, or the units
+// that shuttle round a fire would write all day. Three times as far counts after ten minutes.
+func (s sighting) mattersBeside(recorded sighting, least uint32) bool {
+	metres, later := s.place.Vector().DistanceTo(recorded.place.Vector()).Metres(), time.Duration(int64(s.at)-int64(recorded.at))*time.Second
+	return s.place != recorded.place && (metres >= least && later >= time.Hour || metres >= 3*least && later >= 10*time.Minute)
+}
+
 const (
-	// A unit is moved once it is so far from where the rules have it, but no sooner than this after its last move.
-	moveMetresDefault = 5000
-	moveEvery         = 10 * time.Minute
+	moveMetresDefault = 5000 // see mattersBeside
 
 	positionsBytesMax = 4 << 20
 	// workPerUnit is what it takes to look one up, in the units of a state.Meter.
@@ -121,8 +126,7 @@ func (t *tracker) postPositions(c *call) (any, error) {
 		}
 		for id, s := range latest {
 			view.Spend(workPerUnit)
-			unit, _, _ := view.Resource(id)
-			if s.place != unit.At && s.place.Vector().DistanceTo(unit.At.Vector()).Metres() >= least && time.Unix(int64(s.at), 0).Sub(time.Unix(int64(view.Sighted(id)), 0)) >= moveEvery {
+			if unit, _, _ := view.Resource(id); s.mattersBeside(sighting{unit.At, view.Sighted(id)}, least) {
 				far = append(far, id)
 			}
 		}

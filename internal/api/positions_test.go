@@ -21,7 +21,7 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 	c := newCluster(t)
 	s := c.voter(node.Config{})
 	feed := client.New(client.Config{URLs: []string{s.url}, Token: c.token(trust.Track)})
-	began := time.Now().Add(-time.Hour).Truncate(time.Second).UTC()
+	began := time.Now().Add(-2 * time.Hour).Truncate(time.Second).UTC()
 	seen := func(id string, km float64, minutes time.Duration) client.Move {
 		return client.Move{Resource: id, Lat: 44.01 + km*kmOfLatitude, Lon: -121.31, At: began.Add(minutes * time.Minute)}
 	}
@@ -32,11 +32,14 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 	same(t, moves(seen("t-1", 6, 2), seen("T-1", 50, 1)), 1)
 	same(t, moves(seen("T-1", 6, 2)), 0)
 	same(t, moves(seen("T-1", 90, -30)), 0)
-	same(t, moves(seen("T-1", 20, 11)), 0)
+	same(t, moves(seen("T-1", 22, 11)), 0)
 	recorded, mapped := must(s.Resource(t.Context(), "T-1")), must(s.FleetMap(t.Context(), "")).Features[0]
 	same(t, []any{math.Round((recorded.Lat - 44.01) / kmOfLatitude), recorded.SeenAt}, []any{6, began.Add(2 * time.Minute)})
-	same(t, []any{math.Round((mapped.Geometry.Coordinates[1] - 44.01) / kmOfLatitude), mapped.Properties.SeenAt}, []any{20, began.Add(11 * time.Minute)})
-	same(t, moves(seen("T-1", 20, 12)), 1)
+	same(t, []any{math.Round((mapped.Geometry.Coordinates[1] - 44.01) / kmOfLatitude), mapped.Properties.SeenAt}, []any{22, began.Add(11 * time.Minute)})
+	same(t, moves(seen("T-1", 20, 12)), 0)
+	same(t, moves(seen("T-1", 22, 12)), 1)
+	same(t, moves(seen("T-1", 28, 71)), 0)
+	same(t, moves(seen("T-1", 28, 72)), 1)
 
 	// A clock that is far ahead must not keep out the later reports.
 	same(t, moves(seen("T-2", 1.2, 100_000)), 0)
@@ -49,10 +52,10 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 	s.raw("POST /v1/positions", `{"positions": [`+strings.Repeat(good+",", client.BatchMax)+good+`]}`).want(t, http.StatusRequestEntityTooLarge, "positions")
 	s.raw("POST /v1/positions?min_km=-1", `{"positions": [`+good+`]}`).want(t, http.StatusBadRequest, "min_km")
 	s.raw("POST /v1/positions", `{"positions": [`+good+`]}`, "Authorization", "Bearer "+c.token(trust.Crew)).want(t, http.StatusForbidden, "Authorization")
-	same(t, must(s.Status(t.Context())).Commit, 5)
+	same(t, must(s.Status(t.Context())).Commit, 6)
 }
 
-// One unit in ten drives or flies straight on. Of the others half are parked, and half shuttle within 3 km of a fire.
+// One unit in ten drives or flies straight on. Of the others half are parked, and half are anywhere within 3, 6 or 7 km of a fire at each report.
 func TestAnHourOfReportsMakesFewCommits(t *testing.T) {
 	s, random, units := newVoter(t), rand.New(rand.NewPCG(1, 1)), long.Count(490, 4900, 4900)
 	fleet := make([]client.Write, units)
@@ -68,7 +71,7 @@ func TestAnHourOfReportsMakesFewCommits(t *testing.T) {
 			if i%10 == 0 {
 				north += float64(minute) / 60 * float64(50+i%250)
 			} else if i%2 == 0 {
-				turn, far := 2*math.Pi*random.Float64(), 3*random.Float64()
+				turn, far := 2*math.Pi*random.Float64(), []float64{3, 6, 7}[i%3]*math.Sqrt(random.Float64())
 				north, east = far*math.Sin(turn), far*math.Cos(turn)
 			}
 			at := fleet[i].PutResource
