@@ -2,10 +2,12 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -25,12 +27,17 @@ const (
 type Recorder struct {
 	began time.Time
 
-	mu     sync.Mutex
-	file   *os.File
-	packer *zstd.Encoder
-	lines  *json.Encoder
-	err    error // the first failure, reported by Close
+	mu      sync.Mutex
+	moved   *sync.Cond    // waiting has grown or been taken, or the record has ended
+	waiting *bytes.Buffer // lines that the file has yet to get
+	ended   bool
+	err     error // the first failure, reported by Close
+
+	saved chan error
 }
+
+// waitingBytesMax is minutes of a busy run. Beyond it, Add waits for the disk.
+const waitingBytesMax = 256 << 20
 
 // Create starts a record, and its clock.
 func Create(path string) (*Recorder, error) {
@@ -38,11 +45,35 @@ func Create(path string) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
+	return recordTo(file), nil
+}
+
+func recordTo(file io.WriteCloser) *Recorder {
+	r := &Recorder{began: time.Now(), waiting: new(bytes.Buffer), saved: make(chan error, 1)}
+	r.moved = sync.NewCond(&r.mu)
+	go func() { r.saved <- errors.Join(r.save(file), file.Close()) }()
+	return r
+}
+
+// save works outside the lock, or a slow disk would make every answer of that moment seem late.
+func (r *Recorder) save(file io.Writer) error {
 	packer, err := zstd.NewWriter(file)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	for lines, ended := new(bytes.Buffer), false; !ended; lines.Reset() {
+		r.mu.Lock()
+		for r.waiting.Len() == 0 && !r.ended {
+			r.moved.Wait()
+		}
+		lines, r.waiting, ended = r.waiting, lines, r.ended
+		r.moved.Broadcast()
+		r.mu.Unlock()
+		if err == nil {
+			_, err = packer.Write(lines.Bytes())
+		}
 	}
-	return &Recorder{began: time.Now(), file: file, packer: packer, lines: json.NewEncoder(packer)}, nil
+	if err != nil {
+		return err
+	}
+	return packer.Close()
 }
 
 // Now reads the record's clock.
@@ -52,17 +83,24 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 func (r *Recorder) Add(e Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for r.waiting.Len() > waitingBytesMax && !r.ended {
+		r.moved.Wait()
+	}
 	e.At = r.Now()
 	if r.err == nil {
-		r.err = r.lines.Encode(e)
+		r.err = json.NewEncoder(r.waiting).Encode(e)
 	}
+	r.moved.Broadcast()
 }
 
 // Close ends the record, and reports whether all of it was written.
 func (r *Recorder) Close() error {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return errors.Join(r.err, r.packer.Close(), r.file.Close())
+	r.ended = true
+	r.moved.Broadcast()
+	err := r.err
+	r.mu.Unlock()
+	return errors.Join(err, <-r.saved)
 }
 
 // A Record shows visit its events in order, as often as it is called. Long runs don't fit in memory.
