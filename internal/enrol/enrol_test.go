@@ -216,11 +216,11 @@ func FuzzParseCode(f *testing.F) {
 }
 
 func TestAFleetsCodesOutlastAFullClusterAndAnAbsentAuthority(t *testing.T) {
-	o, full := newOffice(t), true
-	o.Full = func() bool { return full }
+	o, room := newOffice(t), new(atomic.Bool)
+	o.Full = func() bool { return !room.Load() }
 	codes := must(o.InviteAll([]Offer{{Subject: trust.Lone("t1")}, {Subject: trust.Lone("t2")}}, o.addr, LoneLifeMax))
 	wantRefusal(t, codes[1], "at most 16384 replicas")
-	full = false
+	room.Store(true)
 	authority := filepath.Join(o.Dir, "authority.pem")
 	must(0, os.Rename(authority, authority+".away"))
 	wantRefusal(t, codes[1], "authority is not at the inviter")
