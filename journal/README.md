@@ -116,6 +116,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
 - [two-offices](two-offices.md): camp servers break the tie when an office is lost.
 - [limits-of-two-offices](limits-of-two-offices.md): why commits still wait in some cases, and why a camp server trusts no disk.
+- [lone-replicas](lone-replicas.md): a truck is a laptop that is its own site, and one word gives up those that are off.
+- [health](health.md): how an office learns who needs somebody.
 - [parts-of-the-group](parts-of-the-group.md): how `commit.Group` was split.
 - [majorities-and-absent-voters](majorities-and-absent-voters.md): why a majority at three sites can't always elect as plain Raft would.
 - [clean-stops](clean-stops.md): restarting the voters while every camp is dark.
