@@ -51,7 +51,8 @@ Instead 32 lone replicas have a turn, 8 more each second, and half as many whene
 **A thousand trickles were a flood.** A sender may have 1,000 writes under way without room in the voter's window, and each truck had fewer. All senders together may now overdraw it by 4,000. We did not time this apart from the turns.
 
 **The rig itself.** Two thousand stand-ins that code a backlog each, or shake hands, have the work of two thousand machines. The offices' links then fell silent for over 2.5 s, the voters lost each other, and trucks without a primary dialed all the more.
-So stand-ins code their backlogs beforehand, and have at most 256 dials under way in the return. The first linking has no such bound.
+So stand-ins code their backlogs beforehand, and have at most 256 dials under way. With `--dialing 0`, 2,000 new keys had two links each after 5 to 8 s in eight runs. In one more, on a machine busier still, the voters lost each other for 45 s.
+After that we let a voter's handshakes pass the sites' turns, and had it dial again at once when it is hung up on.
 
 ## What a site costs
 
@@ -77,5 +78,5 @@ It still comes to every camp. And a camp that answers searches quickly itself, a
 ## What is left
 
 - A return at 2,000 sites has not run with a processor for each truck, nor have that many links run by QUIC. A voter takes only 128 QUIC handshakes at a time, so most sites of a mass return keep to TCP for the life of their links.
-- A voter's own connection to another has no priority among handshakes.
+- A voter's connection to another can still be turned away among the 1,024, since nothing is known of it by then.
 - Nothing bounds the trucks that one camp relays for.

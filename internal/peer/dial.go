@@ -15,6 +15,7 @@ import (
 
 	"emberline/internal/peer/udp"
 	"emberline/internal/peer/uplink"
+	"emberline/internal/trust"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 
 	// handshakeHeadStart is how long one handshake with an address keeps others from starting.
 	handshakeHeadStart = 2 * time.Second
-	// crowdedPause is about how long a peer is left alone that has hung up on a handshake.
+	// crowdedPause is about how long a site leaves a peer alone that has hung up on a handshake.
 	crowdedPause = time.Second
 )
 
@@ -53,7 +54,7 @@ func (t *Transport) DialEagerly(ctx context.Context, addr string) (*Conn, error)
 
 func (t *Transport) dial(ctx context.Context, addr string, local bool, attempt *udp.Attempt) (_ *Conn, err error) {
 	dialed := time.Now()
-	if t.isCrowded(addr, dialed) {
+	if t.id.Role != trust.Voter && t.isCrowded(addr, dialed) {
 		attempt.Abandon()
 		return nil, ErrSurplus
 	}

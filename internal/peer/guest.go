@@ -30,7 +30,7 @@ func (t *Transport) Admit(guests *Guests) { t.guests = guests }
 func (t *Transport) sortDialer() (config *tls.Config, theirs *offer) {
 	config, theirs = t.server.Clone(), new(offer)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if s, byTCP := hello.Conn.(*socket); byTCP {
+		if s, byTCP := hello.Conn.(*socket); byTCP && slices.ContainsFunc(hello.SupportedProtos, isPacedName) { // a site's, so no voter waits
 			s.awaitTurn()
 		}
 		theirs.at = time.Now()

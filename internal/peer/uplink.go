@@ -37,8 +37,10 @@ func pacedProtocols() (names []string) {
 }
 
 func isPaced(c proven) bool {
-	return strings.HasSuffix(c.ConnectionState().NegotiatedProtocol, pacedSuffix)
+	return isPacedName(c.ConnectionState().NegotiatedProtocol)
 }
+
+func isPacedName(protocol string) bool { return strings.HasSuffix(protocol, pacedSuffix) }
 
 func withProtocols(config *tls.Config, names ...string) *tls.Config {
 	config = config.Clone()

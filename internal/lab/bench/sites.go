@@ -25,6 +25,7 @@ type SitesOptions struct {
 	Dark       int           `default:"900000" help:"Writes that are made while all trucks are dark. With 0 they never are."`
 	Idle       time.Duration `default:"24s" help:"How long to count bytes while nobody writes."`
 	OfficeMbit int64         `default:"1000" help:"Cap each office's link at so many Mbit/s."`
+	Dialing    int32         `default:"256" help:"Dials that all stand-ins together may have under way, or 0 for any number. Their handshakes can starve the emulated links."`
 	QUIC       bool          `name:"quic" help:"Link by QUIC, as real trucks do. Each stand-in then takes about twenty open files."`
 	Profiled   string        `default:"steady" enum:"linking,steady,dark" help:"The part that --profile covers: ${enum}."`
 	Cores      []string      `sep:"none" placeholder:"CPUS" help:"Confine the primary to these processors, such as 0-3. Repeat it for each other voter, and last for emberlab. Needs taskset."`
@@ -81,8 +82,8 @@ const (
 	awaySent, awayWrites, awayFor = 3, 500, 7 * 24 * time.Hour
 	// The stretch after a kill lasts for killedFor.
 	killedFor = 10 * time.Second
-	// dialingMax holds in the return, which the rig could not otherwise carry. The first linking has no such bound.
-	dialingMax = 256
+	// Shares may stay uneven for minutes if a voter lags, so the wait for them ends after evenMax.
+	evenMax = time.Minute
 )
 
 type sitesRun struct {
@@ -90,7 +91,6 @@ type sitesRun struct {
 	variant SitesOptions
 	report  SitesReport
 
-	crowd         *standin.Crowd
 	ranked        []*replica // the voters, the first primary first
 	trucks        []*standIn
 	witness, away *standIn
@@ -139,7 +139,7 @@ func (s *sitesRun) enrol(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.crowd, s.witness = crowd, new(standIn)
+	crowd.DialingMax, s.witness = s.variant.Dialing, new(standIn)
 	if s.trucks, err = s.newStandIns(crowd, s.variant.Sites+1, true, &s.harness.link, s.variant.QUIC); err != nil {
 		return err
 	}
@@ -332,7 +332,7 @@ func (s *sitesRun) timeKill(ctx context.Context) error {
 	}
 	began, mean := s.now(), len(s.trucks)/len(s.ranked)
 	err = s.await(ctx, "even shares", 250*time.Millisecond, func() error {
-		if shares := s.shares(); slices.Max(shares) > mean+2+mean/10 {
+		if shares := s.shares(); slices.Max(shares) > mean+2+mean/10 && s.now()-began < evenMax {
 			return fmt.Errorf("they are %v", shares)
 		}
 		return nil
@@ -371,7 +371,6 @@ func (s *sitesRun) timeDark(ctx context.Context) error {
 		return err
 	}
 	s.unlink()
-	s.crowd.DialingMax.Store(dialingMax)
 	perTruck, followed := max(int(trucksShare*float64(s.variant.Dark))/len(s.trucks), 1), s.witness.State().LogBytes
 	backlogs := perTruck * len(s.trucks)
 	s.say("the trucks are dark, and accept %d writes each", perTruck)

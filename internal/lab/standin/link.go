@@ -133,7 +133,7 @@ func (s *Site) dial(ctx context.Context, target topology.Target) {
 func (s *Site) connect(ctx context.Context, addr string) (*peer.Conn, error) {
 	c := s.crowd
 	defer c.dialing.Add(-1)
-	if n, most := c.dialing.Add(1), c.DialingMax.Load(); most > 0 && n > most {
+	if c.dialing.Add(1) > c.DialingMax && c.DialingMax > 0 {
 		return nil, peer.ErrSurplus
 	}
 	return s.transport.Dial(ctx, addr, false)

@@ -29,7 +29,7 @@ import (
 type Crowd struct {
 	// DialingMax bounds the dials under way, unless it is zero. Each takes this process a millisecond
 	// or two, and thousands at once would hold up the emulated links between the voters.
-	DialingMax atomic.Int32
+	DialingMax int32
 	dialing    atomic.Int32
 
 	authority *trust.Authority
