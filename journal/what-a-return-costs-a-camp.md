@@ -1,7 +1,7 @@
 # What a return costs a camp
 
 **Figure.** In the return of 58 camps, an ordinary camp's server took 7.7 µs a commit and its laptop 5.3, where they had taken 10.7 and 6.5. Those are single runs on different machines, and part of the gain is in applying.
-**The aim was 9 for the two together, and is missed.** About 1.8 of the 13 have since been put off or cut, as below, and not yet timed on those machines.
+**The aim was 9 for the two together, and is missed.** About 1.7 of the 13 have since been put off or cut, as below, and not yet timed on those machines.
 
 **What stands in the way** is that both apply every commit, which is a third of their time, and then a dozen items of 0.1 to 0.7 each. Only [copying rows](copying-sealed-rows.md) would take several at once.
 
@@ -35,14 +35,14 @@ A third of the store's time in the second run was the kernel's, in `write`. The 
 | | gain by itself |
 |-|-|
 | [Commits as patterns](commits-as-patterns.md) | 1.0 µs at a server on our machine, and 4% of the downlink. |
-| A camp takes no checkpoint and shelves nothing while the log itself grows fast (`replica/flood.go`). | By the profile, 1.4 µs of the two together, all of it in the last eight seconds. It is put off until 5 s after the return, and one checkpoint of two is saved. |
+| A camp takes no checkpoint and shelves nothing while the log itself grows fast (`replica/flood.go`). | By the profile, 1.4 µs of the two together, all of it in the last ten seconds. It is only put off, until 5 s after the return. |
 | A camp's server no longer indexes unfilled requests in a flood. | 0.3 µs, which is only put off. |
 | A flood's tables go to the kernel 256 KiB at a time, and not in two pieces for each segment. | Writing and syncing 67 MB so took 0.04 s in place of 0.11, three times. That would be 0.15 µs at each replica of that run. |
 | A camp packs its own bodies with S2, and not zstd. | That item fell from 0.17 s to 0.06 for a laptop's 200,000, in one run each. |
 | A seal is checked before its block's turn at the lock. | No processor time. It was 5% of the lock's, which sets the pace on a fast link. |
 
 **We had the second wrong at first.** Checkpoints and shelving already waited while a camp was far behind, so we reasoned that they cost only camps which had time to spare. But in a mass return a camp catches up with the missed commits, and then follows a log that grows by 60,000 a second.
-It then took a checkpoint of two million commits and swept its shelf, and was behind again when the last backlog committed. Those two took 3.2 of the 8.1 processor-seconds that one camp spent from 22 to 28 s.
+It then took a checkpoint of two million commits and swept its shelf, and was behind again when the last backlog committed. Those two took 3.0 of the 8.1 processor-seconds that one camp spent from 22 to 28 s.
 A camp's own intake can't tell a mass return from an empty laptop's join, after which no further segment may end for hours, and a checkpoint is due at once. So the rule goes by the growth of the log, in which one leap counts for little.
 
 ## The large camp
@@ -52,7 +52,7 @@ It had settled after 46 s, and now took 26.5, which was before the median camp.
 ### Receipts starved its log
 
 No commit goes while receipts are due, and each turn at the voter's lock sent one message of about 360. At a busy voter the backlog committed faster than that, so receipts were always due. The camp's downlink stood at 0.4 to 5 Mbit/s from 8 s to 22, and its processors then had to make that up.
-A turn now goes on with receipts for up to 25 ms, as it does with commits. In the second run that downlink stayed above 8 Mbit/s until 22 s, but for the two seconds of the failover. The voters were quicker too, so that doesn't show this change alone.
+A turn now goes on with receipts for up to 25 ms, as it does with commits. In the second run that downlink stayed near or above 8 Mbit/s until 22 s, but for the two seconds of the failover. The voters were quicker too, so that doesn't show this change alone.
 
 ### Receipts that nobody read
 
@@ -62,7 +62,7 @@ A page that follows its writes gets them one by one, and is served as before.
 
 ### It sends its backlog twice
 
-It had sent all 2.1 MB when its voter was lost, and most of that still waited there for its turn at the primary. So it sent that again, and had done so after 18 s, which was before the primary had room for it. We left that alone. Holding the upload back would only leave the uplink idle.
+It had sent all 2.1 MB when its voter was lost, and most of that still waited there for its turn at the primary. So it sent that again, and had done so after 18 s, which was 7 s before the last backlog committed. We left that alone. Holding the upload back would only leave the uplink idle.
 An ordinary camp sends 0.95 MB for a backlog of 0.21. Most of the rest are handshakes with some 40 other camps, which it had been dialling while it was dark.
 
 ## One camp by itself
@@ -77,7 +77,7 @@ So with free processors it would take 9.9 s, and 9.3 only with the greetings or 
 ## Why sessions gather lines
 
 A session that has nothing waiting has no line, so each of its edits begins one. After a stall a program sends many edits at once, all with such a token, and each gets its own. Its later edits must follow them all, and so carry them all.
-They are dropped only at a moment when the session has no write waiting, which a client with overlapping requests may never have. In one recording a client went from 1 line to 49 within a second, after 19 s without a commit. No edit had more than one before the machine was overloaded, and three in ten had over 39 at the end.
+They are dropped only at a moment when the session has no write waiting, which a client with overlapping requests may never have. In one recording a client went from 1 line to 49 within a second, after 19 s without a commit of its own. No edit had more than one before the machine was overloaded, and three in ten had over 39 at the end.
 
 We weighed two cures, and built neither, since each changes which edit supersedes which.
 
