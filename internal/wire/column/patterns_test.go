@@ -3,6 +3,7 @@ package column_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/state"
 	"emberline/internal/wire"
+	"emberline/internal/wire/column"
 	"emberline/internal/wire/pattern"
 )
 
@@ -85,6 +87,32 @@ func TestAFullVocabularyStartsAfresh(t *testing.T) {
 	var l link
 	if l.carryNumbered(t, asSegments(entries, 200)); l.unnumbered > 0 {
 		t.Errorf("%d segments came as texts", l.unnumbered)
+	}
+}
+
+// Programs make ids in many ways.
+func TestOtherIDsCostPatternsNoMoreThanColumns(t *testing.T) {
+	w := season(0)
+	for name, id := range map[string]func(n int) string{
+		"numbered": func(n int) string { return fmt.Sprint("job-", n%7, "-", n/7) },
+		"random":   func(n int) string { return strconv.FormatUint(uint64(n)*0x9e3779b97f4a7c15, 32) },
+	} {
+		entries := make([]bayou.Entry, 40_000)
+		for i := range entries {
+			row := state.Effect{Kind: state.PutBooking, Status: state.StatusRefused}
+			if i%4 == 3 {
+				row.Status, row.Booking = state.StatusCancelled, id(i-1-4*w.rng.IntN(1+min(i/4, 20)))
+			}
+			entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: id(i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
+		}
+		patterns, columns, e := new(link).carry(t, asCommits(entries, 4000)...), 0, new(column.Encoder)
+		for _, m := range asCommits(entries, 4000) {
+			message, _ := e.AppendEntries(nil, m.(wire.Commits).Entries)
+			columns += len(message) + bayou.SealSize + len(bayou.Digest{})
+		}
+		if patterns > columns+len(entries)/4 {
+			t.Errorf("%s: %d bytes as patterns, and %d as columns", name, patterns, columns)
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	colQuirks
 	colCounter
 	colUUID
+	colIDLetter
 	colTarget
 	colNamed
 	colSlot

@@ -36,7 +36,7 @@ func (m *model) ownID() {
 // booked notes that the commit's id is a booking's, so that later edits can name it cheaply.
 func (m *model) booked() {
 	if !m.shape.Counted {
-		m.uuids.add(m.ID.Spelling, m.encoding)
+		m.loose.add(m.ID.Spelling, m.encoding)
 		return
 	}
 	c, counter := &m.clients[m.ID.Client], uint32(m.ID.Counter)
@@ -81,10 +81,10 @@ func (m *model) target(id *state.NumberedID, counted bool, circumstance int, can
 }
 
 func (m *model) uncountedTarget(spelling string) string {
-	r := &m.uuids
+	r := &m.loose
 	var back int // counted from 1
-	if m.encoding && isUUID(spelling) {
-		if at, ok := r.places[state.UUID([]byte(spelling[1:]))]; ok {
+	if m.encoding {
+		if at, ok := r.places[xxhash.Sum64String(spelling)]; ok && r.ring[at%looseIDsMax].spelling() == spelling {
 			back = r.count - at
 		}
 	}
@@ -94,7 +94,7 @@ func (m *model) uncountedTarget(spelling string) string {
 		return spelling
 	}
 	from := len(m.spellings)
-	m.spellings = append(append(m.spellings, uuidMark), r.ring[(r.count-back)%recentUUIDsMax][:]...)
+	m.spellings = append(m.spellings, r.ring[(r.count-back)%looseIDsMax].spelling()...)
 	return frozen(m.spellings[from:])
 }
 
@@ -113,13 +113,13 @@ func (m *model) spelling(spelling string) string {
 		fixed = high>>12&0xf<<2 | low>>62
 	}
 	if fixed = uint64(m.symbol(colUUID, byte(fixed))); fixed >= noUUID {
-		m.spellings, _ = m.name(append(m.spellings, otherMark), int(state.TermKinds), strings.TrimPrefix(spelling, string(otherMark)))
+		m.spellings = m.otherID(append(m.spellings, otherMark), strings.TrimPrefix(spelling, string(otherMark)))
 		return frozen(m.spellings[from:])
 	}
 	first := high >> 16
 	if fixed>>2 == timedVersion {
-		first = m.near(colUUID.by(1), m.uuids.time, first)
-		m.uuids.time = first
+		first = m.near(colUUID.by(1), m.loose.time, first)
+		m.loose.time = first
 	} else {
 		first = m.bits(first, 48)
 	}
@@ -128,29 +128,54 @@ func (m *model) spelling(spelling string) string {
 	return frozen(m.spellings[from:])
 }
 
-const recentUUIDsMax = 1 << 15
-
-// recentUUIDs is a ring of the last bookings whose ids are UUIDs.
-type recentUUIDs struct {
-	ring   []state.UUID
-	count  int
-	places map[state.UUID]int // only an encoder has it
-	time   uint64             // of the last that had one
+// otherID codes one that is no UUID, and appends it to b. Only a stem that is likely to repeat is remembered: a random id may end in digits by chance.
+func (m *model) otherID(b []byte, id string) []byte {
+	stem, number := cutNumber(id)
+	random := number == 0 || stem != "" && isLetter(stem[len(stem)-1]) && strings.ContainsAny(stem, "0123456789")
+	if m.flag(colUUID.by(2), random) {
+		for i := range m.count(colUUID.by(3), len(id), wordBytesMax) {
+			b = append(b, m.symbol(colIDLetter.by(i), byteAt(id, i)))
+		}
+		return b
+	}
+	at := m.word(&m.stems, colStem.by(int(state.TermKinds)), stem)
+	m.loose.numbers = grown(m.loose.numbers, int(at))
+	m.loose.numbers[at] = m.near(colUUID.by(4), m.loose.numbers[at]+1, number)
+	return appendNumber(m.stems.append(b, at), m.loose.numbers[at])
 }
 
-func (r *recentUUIDs) add(spelling string, indexed bool) {
-	if !isUUID(spelling) {
+const looseIDsMax = 1 << 15
+
+// looseIDs is what is remembered of the ids that are no CLIENT:COUNTER.
+type looseIDs struct {
+	ring    []looseID // those of the last bookings
+	count   int
+	places  map[uint64]int // by a hash; only an encoder has it
+	time    uint64         // of the last UUID that had one
+	numbers []uint64       // the last after each stem
+}
+
+type looseID struct {
+	size  uint8
+	bytes [39]byte
+}
+
+func (id *looseID) spelling() string { return frozen(id.bytes[:id.size]) }
+
+func (r *looseIDs) add(spelling string, indexed bool) {
+	if len(spelling) > len(looseID{}.bytes) {
 		return
 	}
-	uuid, at := state.UUID([]byte(spelling[1:])), r.count%recentUUIDsMax
-	if r.ring = grown(r.ring, at); indexed {
+	r.ring = grown(r.ring, r.count%looseIDsMax)
+	id := &r.ring[r.count%looseIDsMax]
+	if indexed {
 		if r.places == nil {
-			r.places = map[state.UUID]int{}
+			r.places = map[uint64]int{}
 		}
-		delete(r.places, r.ring[at])
-		r.places[uuid] = r.count
+		delete(r.places, xxhash.Sum64String(id.spelling()))
+		r.places[xxhash.Sum64String(spelling)] = r.count
 	}
-	r.ring[at] = uuid
+	id.size = uint8(copy(id.bytes[:], spelling))
 	r.count++
 }
 

@@ -107,7 +107,14 @@ func (m *model) random(b []byte, kind state.TermKind, text string) []byte {
 
 // name codes a text as a stem and the number that may end it, and appends it to b.
 func (m *model) name(b []byte, sort int, text string) (_ []byte, stem uint16) {
-	const digitsMax = 9
+	letters, number := cutNumber(text)
+	stem = m.word(&m.stems, colStem.by(sort), letters)
+	return appendNumber(m.stems.append(b, stem), m.number(colNameNumber.by(4*sort+min(int(stem), 3)), number)), stem
+}
+
+// cutNumber returns 1 + the number that ends a text, or else zero.
+func cutNumber(text string) (stem string, number uint64) {
+	const digitsMax = 18
 	end := len(text)
 	for end > 0 && len(text)-end < digitsMax && isDigit(text[end-1]) {
 		end--
@@ -115,13 +122,19 @@ func (m *model) name(b []byte, sort int, text string) (_ []byte, stem uint16) {
 	for end < len(text)-1 && text[end] == '0' {
 		end++
 	}
-	number, err := strconv.ParseUint(text[end:], 10, 64)
-	stem = m.word(&m.stems, colStem.by(sort), text[:end])
-	b = m.stems.append(b, stem)
-	if number = m.number(colNameNumber.by(4*sort+min(int(stem), 3)), number+uint64(oneIf(err == nil))); number > 0 {
-		b = strconv.AppendUint(b, number-1, 10)
+	if end < len(text) {
+		number, _ = strconv.ParseUint(text[end:], 10, 64)
+		number++
 	}
-	return b, stem
+	return text[:end], number
+}
+
+// appendNumber is the inverse of cutNumber.
+func appendNumber(stem []byte, number uint64) []byte {
+	if number == 0 {
+		return stem
+	}
+	return strconv.AppendUint(stem, number-1, 10)
 }
 
 func isDigit(c byte) bool  { return '0' <= c && c <= '9' }

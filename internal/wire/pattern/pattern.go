@@ -50,7 +50,7 @@ type model struct {
 	areas     areas
 	bookings  bookings
 	answered  []answerPlace
-	uuids     recentUUIDs
+	loose     looseIDs
 	lines     []knownLine
 	speakers  speakers
 	at        uint32 // of the last commit
