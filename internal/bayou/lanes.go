@@ -72,6 +72,7 @@ type guess struct {
 	state.Guess
 	result  string
 	work    int
+	skipped bool // the round had done enough work
 	holds   bool // its write would read the same on the tables
 	applied bool // as its chain has supposed
 }
@@ -99,7 +100,7 @@ func (d *Draft) UseLanes(lanes Lanes, rules LaneRules) {
 func (g *guesser) guess(writes []*Write, now time.Time) int {
 	if g == nil {
 		return 0
-	} else if len(g.writes) >= roundMin { // some effects spoil all later guesses, so rounds follow how many hold
+	} else if len(g.writes) >= roundMin { // a round may be spent early, so the size follows how many guesses hold
 		if g.size = min(max(4*g.held, roundMin), roundMax); g.held < roundMin/2 {
 			g.pauseUntil = g.draft.at + pauseWrites
 		}
@@ -168,7 +169,8 @@ func (l *lane) guessLot(g *guesser) bool {
 	attempt(func() { l.rules.Expect(&l.Lane, coming) })
 	work, spent := 0, int(g.work.Load())
 	for _, i := range lot {
-		if g.guesses[i] = (guess{}); spent+work <= blockWorkMax { // or else cheap writes would wait for many costly ones after them
+		// Without a bound, cheap writes would wait for many costly ones after them.
+		if g.guesses[i] = (guess{skipped: spent+work > blockWorkMax}); !g.guesses[i].skipped {
 			attempt(func() { work += l.guess(g, int(i)) })
 		}
 	}
@@ -198,7 +200,9 @@ func (l *lane) guess(g *guesser, i int) int {
 }
 
 // isSpent reports whether the rest of a round is better guessed at again.
-func (g *guesser) isSpent() bool { return g != nil && g.writes != nil && g.round.IsSpent() }
+func (g *guesser) isSpent() bool {
+	return g != nil && g.next < len(g.writes) && (g.round.IsSpent() || g.guesses[g.next].skipped)
+}
 
 // take returns the guess at the round's next write, if that holds.
 func (g *guesser) take() *guess {

@@ -142,8 +142,21 @@ func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
 	}
 }
 
-// A service window spoils every later guess of its round. Lanes must then guess again, and not leave the rest of the flood to the draft.
-func TestLanesGoOnAfterAWriteThatChangesEverything(t *testing.T) {
+// costly are rules whose lanes count much work for each write.
+type costly struct{ *counted }
+
+func (c costly) Fork(r state.Reader, commit func(bayou.CSN) (id, body, result string)) bayou.Rules {
+	return costly{&counted{Rules: *c.Rules.Fork(r, commit).(*booking.Rules)}}
+}
+
+func (c costly) Decide(r state.Reader, w *bayou.Write) (string, int) {
+	result, _ := c.counted.Decide(r, w)
+	return result, 800
+}
+
+// A service window spoils every later guess of its round, and lanes stop once they have done a block's work.
+// They must then guess again, and not leave the rest of the flood to the draft.
+func TestLanesGoOnAfterARoundThatEndsEarly(t *testing.T) {
 	requests := []booking.Request{{Op: booking.Put, Resource: state.Resource{ID: "T", Kind: "tender", InService: true}}}
 	for i := range state.Minute(1000) {
 		w := state.Window{Start: firstHour + i, End: firstHour + i + 1}
@@ -157,7 +170,7 @@ func TestLanesGoOnAfterAWriteThatChangesEverything(t *testing.T) {
 		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: fmt.Sprint("w:", i+1), Body: r.Encode()})
 	}
 	batches, rules := [][]*bayou.Write{writes[:1], writes[1:]}, new(counted)
-	log := decideAll(t, memoryPast{}, rules, onGoroutines(2), batches)
+	log := decideAll(t, memoryPast{}, costly{rules}, onGoroutines(1), batches)
 	if sameLog(t, log, decideAll(t, memoryPast{}, new(counted), bayou.Lanes{}, batches)); state.OutcomeOf(log[310].Result) != state.Rejected {
 		t.Error("the service window has had no effect")
 	} else if rules.decided > 1 {
