@@ -30,8 +30,9 @@ These rival designs were built and measured, and can be checked out:
 | [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
 | [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
 | [Proposing](primary.md) | one block at a time | 5eb7ea6 | a pipeline |
-| [Lanes between rounds](deciding-on-several-cores.md#waking-the-lanes) | yielding until the next | a882bbc3 | a short spin |
-| | never waiting | 91f35393 | the same |
+| [Lanes between rounds](deciding-on-several-cores.md#waking-the-lanes) | yielding until the next | a882bbc3 | sleeping, between [longer rounds](rounds-of-a-whole-batch.md) |
+| | sleeping between rounds of 256 | 91f35393 | the same |
+| | a short spin | 01842e1f | the same |
 | [A backlog on a paced socket](first-round-trips.md#slow-start) | CUBIC until the first loss | 0e9bd8c | BBR |
 
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
@@ -107,6 +108,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [one-scheduler](one-scheduler.md): a queue for each sender outside the log, a window that follows the primary, and what clients cost a voter's lock.
 - [deciding-on-several-cores](deciding-on-several-cores.md): lanes guess at results, and the draft applies those whose reads are unchanged.
+- [rounds-of-a-whole-batch](rounds-of-a-whole-batch.md): why guesses failed, and what still limits the primary's rate.
 - [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
 - [the-commit-path](the-commit-path.md): who gets a replica's lock, and how one message a turn held a busy camp up for seconds.
 - [who-waits-in-a-mass-return](who-waits-in-a-mass-return.md): each stage against its floor; whose backlog goes first, and a flood that gives way.

@@ -1,10 +1,12 @@
 # Deciding on several cores
 
-**Decision.** In a flood, *lanes* on other cores guess at the results of the primary's next 256 writes, all against the same tables. The draft then takes the writes in order. It applies a guess unless an earlier write has changed something that the lane read, and otherwise decides the write itself (`bayou/lanes.go`, `state/round.go`, `state/lane.go`).
+**Decision.** In a flood, *lanes* on other cores guess at the results of the primary's next writes, all against the same tables. The draft then takes the writes in order. It applies a guess unless an earlier write has changed something that the lane read, and otherwise decides the write itself (`bayou/lanes.go`, `state/round.go`, `state/lane.go`).
 So the order and every result are those of deciding one by one, and the rules are written once.
 
-**Figure.** With four lanes, which is what a voter of 8 cores uses, a write takes the draft 6.9 µs in place of 10.6 on the usual mix, and 7.7 in place of 14.2 on a bad day. That is 1.5 and 1.85 times the rate, for 1.7 and 1.35 times the processor. **We had aimed at 2.5 to 3, and needed 1.8.** [The end](#what-stands-in-the-way) says why it is less.
-With 58 real camps the draft's goroutine went from about 25 µs a commit to 15.5. That is one run of fae6cd83, which had six lanes and cheaper applying too. The present settings have been timed neither there nor on a machine that had nothing else to do.
+This entry has the first version, with rounds of 256 and lanes that spun. [Rounds of a whole batch](rounds-of-a-whole-batch.md) have replaced those.
+
+**Figure.** With four lanes, which is what a voter of 8 cores used, a write takes the draft 6.9 µs in place of 10.6 on the usual mix, and 7.7 in place of 14.2 on a bad day. That is 1.5 and 1.85 times the rate, for 1.7 and 1.35 times the processor. **We had aimed at 2.5 to 3, and needed 1.8.** [The end](#what-stands-in-the-way) says why it is less.
+With 58 real camps the draft's goroutine went from about 25 µs a commit to 15.5. That is one run of fae6cd83, which had six lanes and cheaper applying too. Those settings have been timed neither there nor on a machine that had nothing else to do.
 
 **We would undo it** if a voter's cores were scarcer than its draft. A machine with fewer than six gets no lanes, and nor does a batch of fewer than 128 writes.
 
@@ -70,7 +72,7 @@ A round's guessing lasts under a millisecond, and on a virtual machine to wake a
 
 - **Waiting with `runtime.Gosched` was our worst guess** (a882bbc3). We thought that a lane which yields costs nothing that others want. It took 11 µs a commit in the scheduler, nearly as much as the rules, and 6.4 of a real primary's 80 processor-seconds. On a quiet machine it gave only 1.35 times with six lanes, and 1.75 with eight.
 - **Not waiting at all** (91f35393) costs the least. In `bench voters` on a busy machine it took the draft's goroutine from 11.2–11.8 µs to 9.9–10.8, and the rate did not change.
-- **Waking them a few writes ahead, to spin** for a short time, is what stands. It began with 96 writes and 0.5 ms (01842e1f), which was needlessly dear.
+- **Waking them a few writes ahead, to spin** for a short time, is what we chose. It began with 96 writes and 0.5 ms (01842e1f), which was needlessly dear.
 
 These are `BenchmarkDecide` on 200,000 writes of recorded returns of 24 camps, with 8 cores of a machine that was nearly idle. The variants took turns. Each cell has three runs in µs a write, and then their mean processor time.
 
