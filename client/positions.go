@@ -13,7 +13,7 @@ type Positions struct {
 
 // Reported says what has become of some positions.
 type Reported struct {
-	Moves   []Result `json:"moves" doc:"The writes for the units that have gone far enough to matter to a search."`
+	Results []Result `json:"results" doc:"Of the moves that this request has written, for the units that have gone far enough to matter to a search. A repeat has none."`
 	Unknown []string `json:"unknown,omitempty" doc:"The resources that the fleet lacks. Their positions are dropped."`
 	NoFix   []string `json:"no_fix,omitempty" doc:"Those that were reported at 0,0, as trackers do without a fix. These are dropped too."`
 }
@@ -66,7 +66,7 @@ func (c *Client) ReportPositions(ctx context.Context, positions []Move, opts ...
 		if err != nil {
 			return all, err
 		}
-		all = Reported{append(all.Moves, r.Moves...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...)}
+		all = Reported{append(all.Results, r.Results...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...)}
 	}
 	return all, nil
 }

@@ -61,7 +61,7 @@ func (t *tracker) routes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/positions", rights: trust.Track, writes: true, serve: t.postPositions,
 		name: "report-positions", summary: "Take up to 10,000 reports of trackers, and move the units that have gone far",
-		params: []param{movedParam, waitParam, staleParam, timeoutParam}, body: client.Positions{}, answer: client.Reported{},
+		params: []param{movedParam, waitParam, retryParam, staleParam, timeoutParam}, body: client.Positions{}, answer: client.Reported{},
 		problems: []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage},
 	}, {
 		method: http.MethodGet, path: "/v1/fleet.geojson", rights: trust.Read, serve: t.getMap,
@@ -135,7 +135,7 @@ func (t *tracker) postPositions(c *call) (any, error) {
 		return nil, err
 	}
 	slices.Sort(far)
-	if answer.Moves, err = t.move(c, far, latest); err == nil {
+	if answer.Results, err = t.move(c, far, latest); err == nil {
 		t.note(latest)
 	}
 	return &answer, err

@@ -26,7 +26,7 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 		return client.Move{Resource: id, Lat: 44.01 + km*kmOfLatitude, Lon: -121.31, At: began.Add(minutes * time.Minute)}
 	}
 	moves := func(reports ...client.Move) int {
-		return len(must(feed.ReportPositions(t.Context(), reports, final)).Moves)
+		return len(must(feed.ReportPositions(t.Context(), reports, final)).Results)
 	}
 	same(t, moves(seen("T-1", 4, 0)), 0)
 	same(t, moves(seen("t-1", 6, 2), seen("T-1", 50, 1)), 1)
@@ -52,6 +52,7 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 	s.raw("POST /v1/positions", `{"positions": [`+strings.Repeat(good+",", client.BatchMax)+good+`]}`).want(t, http.StatusRequestEntityTooLarge, "positions")
 	s.raw("POST /v1/positions?min_km=-1", `{"positions": [`+good+`]}`).want(t, http.StatusBadRequest, "min_km")
 	s.raw("POST /v1/positions", `{"positions": [`+good+`]}`, "Authorization", "Bearer "+c.token(trust.Crew)).want(t, http.StatusForbidden, "Authorization")
+	s.raw("POST /v1/positions?retry=true", `{"positions": []}`).want(t, http.StatusOK, "") // as the libraries send it again
 	same(t, must(s.Status(t.Context())).Commit, 6)
 }
 

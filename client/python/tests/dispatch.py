@@ -72,5 +72,5 @@ print(too_long.get("cause"), overridden.get("warnings", [])[0].get("nearest", []
 print(client.warnings()["warnings"][0].get("excess_hours"))
 
 cursor = client.fleet_map()["cursor"]
-moves = client.report_positions([{"resource": "H-1", "lat": 45, "lon": -121}], wait="committed", timeout=60)["moves"]
+moves = client.report_positions([{"resource": "H-1", "lat": 45, "lon": -121}], wait="committed", timeout=60)["results"]
 print(len(moves), *(feature["id"] for feature in client.fleet_map(cursor)["features"]))

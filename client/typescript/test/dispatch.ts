@@ -66,5 +66,5 @@ console.log((await client.submit({ book: long })).cause, (await client.submit({ 
 console.log((await client.warnings()).warnings[0]!.excess_hours);
 
 const { cursor } = await client.fleetMap();
-const { moves } = await client.reportPositions([{ resource: "H-1", lat: 45, lon: -121 }], { wait: "committed", timeoutMs: 60_000 });
+const { results: moves } = await client.reportPositions([{ resource: "H-1", lat: 45, lon: -121 }], { wait: "committed", timeoutMs: 60_000 });
 console.log(moves.length, (await client.fleetMap({ since: cursor })).features.map(({ id }) => id).join(" "));

@@ -134,7 +134,7 @@ func TestAUnitIsSentFarOnlyOnPurpose(t *testing.T) {
 	u.expect("show T-14", 0, ",-121")
 	u.expect("move T-14 44,121 --far --wait", 0)
 	u.expect("move T-14 44,-121 --wait", 0)
-	u.expect("import fleet.csv --far --wait", 0, "Imported 2")
+	u.expect("import fleet.csv --far --positions --wait", 0, "Imported 2")
 
 	gone := httptest.NewServer(http.NotFoundHandler()) // a proxy without its replica
 	defer gone.Close()

@@ -193,7 +193,7 @@ func TestHoursThatABrokenUnitWorkedStayAndRaiseNoAlarm(t *testing.T) {
 func TestARestoredHomeThatHasCountedLessStillHasTheLastWord(t *testing.T) {
 	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
 	u.save("fleet.csv", "id,kind,lat,lon\nT-14,tender,44.4,-121\n")
-	for command, place := range map[string]string{"move T-14 44.3,-121": "44.3000", "import fleet.csv": "44.4000"} {
+	for command, place := range map[string]string{"move T-14 44.3,-121": "44.3000", "import fleet.csv --positions": "44.4000"} {
 		first, err := u.command("move T-14 44.1,-121 --wait").Output()
 		u.must(err)
 		client, _, _ := strings.Cut(string(first), ":")
