@@ -18,6 +18,7 @@ import (
 type checkpointer struct {
 	at         bayou.CSN // about where the last was taken
 	restUntil  time.Duration
+	saveAt     time.Duration
 	catchingUp bool // the replica is
 	busy       bool // one has been taken, and is not yet saved
 	waiting    *bayou.Checkpoint
@@ -56,6 +57,9 @@ func (db *database) checkpointIfDue() {
 func (db *database) takeCheckpoint(about bayou.CSN) {
 	c := &db.checkpoints
 	c.at, c.restUntil, c.busy, c.waiting = about, db.Now()+checkpointRest, true, new(db.log.Checkpoint())
+	if !db.isVoter() { // it may be the last segment for hours, but the camp has yet to settle
+		c.saveAt = db.flood.behindUntil
+	}
 }
 
 // inAHurry reports whether a start or a return is under way, which has better uses for the time.
@@ -70,7 +74,7 @@ func (db *database) inAHurry() bool {
 // one that is ahead of the history in the place of one that was of use.
 func (db *database) saveCheckpoint() {
 	c := &db.checkpoints
-	if c.waiting == nil || c.waiting.Commit > db.History.Synced() {
+	if c.waiting == nil || c.waiting.Commit > db.History.Synced() || db.Now() < c.saveAt {
 		return
 	}
 	checkpoint := c.waiting

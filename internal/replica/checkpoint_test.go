@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -105,6 +106,22 @@ func TestACheckpointIsSavedOnlyOnceItsCommitsAre(t *testing.T) {
 		t.Fatal("the checkpoint is saved before its commits")
 	}
 	if g.doOne(SavingHistory); !g.doOne(SavingCheckpoint) {
+		t.Fatal("no checkpoint is saved")
+	}
+}
+
+func TestACheckpointAtTheEndOfAFloodIsSavedOnceThatHasEbbed(t *testing.T) {
+	g := install(t, self)
+	g.cfg.CheckpointEvery = 1
+	g.switchOn()
+	g.submit(new(Session), Submission{ID: checkpointID(0), Body: cancelBody})
+	block := nextBlock(g.db.log)
+	block.Seal.EndsSegment, g.db.flood.behindUntil = true, g.db.Now()+floodEbb
+	g.commit(block)
+	if g.doOne(SavingHistory); g.doOne(SavingCheckpoint) {
+		t.Fatal("the checkpoint is saved while the camp settles")
+	}
+	if g.pass(floodEbb+time.Second, func() {}); g.db.checkpoints.waiting != nil {
 		t.Fatal("no checkpoint is saved")
 	}
 }
