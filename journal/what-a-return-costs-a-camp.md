@@ -36,6 +36,7 @@ A third of the store's time in the second run was the kernel's, in `write`. The 
 |-|-|
 | [Commits as patterns](commits-as-patterns.md) | 1.0 µs at a server on our machine, and 4% of the downlink. |
 | A camp takes no checkpoint and shelves nothing while the log itself grows fast (`replica/flood.go`). | By the profile, 1.4 µs of the two together, all of it in the last ten seconds. It is only put off, until 5 s after the return. |
+| The checkpoint at the end of a catch-up is taken at once, and saved 5 s later. | On a bad day it took 0.4 and 0.6 µs, and camps' cores rose from 1.0 to 1.3 as their downloads ended. It is only put off. |
 | A camp's server no longer indexes unfilled requests in a flood. | 0.3 µs, which is only put off. |
 | A flood's tables go to the kernel 256 KiB at a time, and not in two pieces for each segment. | Writing and syncing 67 MB so took 0.04 s in place of 0.11, three times. That would be 0.15 µs at each replica of that run. |
 | A camp packs its own bodies with S2, and not zstd. | That item fell from 0.17 s to 0.06 for a laptop's 200,000, in one run each. |
@@ -44,6 +45,21 @@ A third of the store's time in the second run was the kernel's, in `write`. The 
 **We had the second wrong at first.** Checkpoints and shelving already waited while a camp was far behind, so we reasoned that they cost only camps which had time to spare. But in a mass return a camp catches up with the missed commits, and then follows a log that grows by 60,000 a second.
 It then took a checkpoint of two million commits and swept its shelf, and was behind again when the last backlog committed. Those two took 3.0 of the 8.1 processor-seconds that one camp spent from 22 to 28 s.
 A camp's own intake can't tell a mass return from an empty laptop's join, after which no further segment may end for hours, and a checkpoint is due at once. So the rule goes by the growth of the log, in which one leap counts for little.
+
+## Beside release 0.3.1
+
+Each pair ran side by side, once, on 12 cores of a machine whose 32 were all busy. So trust the ratios of processor time, and **not the times to settle or the percentiles.** The newer builds lie between 8ff3fee0 and 32ab0153, and have other work on applying too. The model judged none of them.
+
+    emberlab bench settle --size small --camps 2 --laptops 1 --history 100000 --rate 1000 --once --quick --no-model
+
+| 027dbb4e; now | the server's processor seconds | the laptop's | MB down | settled, s | p99 of reads, ms | of acknowledgements |
+|-|-|-|-|-|-|-|
+| `--link leo --backlog 20000` | 11.0; 7.2 | 7.0; 4.7 | 8.80; 8.31 | 12.1; 8.8 | 347; 52 | 320; 180 |
+| `geo`, with 200,000 writes | 20.7; 14.0 | 15.0; 8.4 | 9.31; 8.76 | 26.2; 19.5 | 185; 160 | 201; 268 |
+| `--link leo`, with 200,000 | 20.7; 14.9 | 15.3; 9.1 | 9.60; 8.92 | 35.0; 29.6 | 366; 375 | 286; 493 |
+| `--mix bad-day --backlog 60000 --missed 400000` | 10.0; 8.6 | 6.5; 5.3 | 8.43; 8.43 | 17.0; 16.3 | 432; 185 | 459; 203 |
+
+The targets for the first row were 7 and 3.5 s. That for the laptop in the second was 0.6 times the older release's time. On `leo` it was 3.5 s to settle, for which a server's lock may take 2.5 µs a commit; in the return of 58 camps it took 2.6 to 3.1.
 
 ## The large camp
 
@@ -63,7 +79,7 @@ A page that follows its writes gets them one by one, and is served as before.
 ### It sends its backlog twice
 
 It had sent all 2.1 MB when its voter was lost, and most of that still waited there for its turn at the primary. So it sent that again, and had done so after 18 s, which was 7 s before the last backlog committed. We left that alone. Holding the upload back would only leave the uplink idle.
-An ordinary camp sends 0.95 MB for a backlog of 0.21. Most of the rest are handshakes with some 40 other camps, which it had been dialling while it was dark.
+An ordinary camp sends 0.95 MB for a backlog of 0.21. Most of the rest are handshakes with some 40 other camps, which it had been dialling while it was dark. Those dials are now called off once a voter answers.
 
 ## One camp by itself
 

@@ -112,9 +112,11 @@ func TestACheckpointIsSavedOnlyOnceItsCommitsAre(t *testing.T) {
 
 func TestACheckpointAtTheEndOfAFloodIsSavedOnceThatHasEbbed(t *testing.T) {
 	g := install(t, self)
-	g.cfg.CheckpointEvery = 1
+	g.cfg.CheckpointEvery = 4
 	g.switchOn()
-	g.submit(new(Session), Submission{ID: checkpointID(0), Body: cancelBody})
+	for i := range 4 {
+		g.submit(new(Session), Submission{ID: checkpointID(i), Body: cancelBody})
+	}
 	block := nextBlock(g.db.log)
 	block.Seal.EndsSegment, g.db.flood.behindUntil = true, g.db.Now()+floodEbb
 	g.commit(block)
