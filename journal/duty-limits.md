@@ -15,6 +15,14 @@ The machine was busy, so differences of a tenth are noise. Deciding is in µs a 
 | One lane | 12.1, 11.8, 11.7 | 11.1, 10.0, 11.4 | 12.3, 12.6 |
 | Four lanes | 10.5, 8.9, 10.0 | 8.9, 7.3, 8.1 | 8.8, 8.9 |
 | One lane, after 1.2 million commits | | 18.5 | 14.1 |
+| One lane, a million blind writes of three camps | | 12.7 | 13.2 |
+
+A return of 50,000 writes that had missed 80,000, with 7 replicas, once each: the camp was settled after 4.5 s with the agency's mix and 4.7 s without. It sent 11.9 bytes a write against 12.0, and got 9.7 against 9.6.
+The model agreed with the first, and with a run in which the primary was killed and the camp's server crashed.
+
+**At the full `--size small` it is slower, and we have no run of the usual mix beside that.** With 3 million commits the primary made 7,000 commits a second in one run, and 15,000 in another, on an overloaded machine. Neither was checked to its end.
+In the second, deciding took about 45 µs a commit, of which searches had two thirds and the duty check a sixth. Probably a search that passes over a unit for its hours goes on through many more that are busy.
+Remembering that a unit's day is full, in the search's index, is what we would try.
 
 Reads are whole answers through HTTP, from `BenchmarkReadsUnderLimits`: 4,900 units, all within reach, and 20,000 requests of 20 incidents with priorities.
 
