@@ -245,7 +245,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [a-flat-ledger](a-flat-ledger.md): rows that change in place, in no more memory than packed ones.
 - [applying-in-runs](applying-in-runs.md): a flood collects for 40 ms, so that the caches are warm.
 - [doing-less-in-a-flood](doing-less-in-a-flood.md): shelving waits for the end of a flood, and the most that leaving out any other work could gain.
-- [one-way-to-apply](one-way-to-apply.md): the short cut is gone, cancelled bookings leave memory, and applying is bound by its instructions.
+- [one-way-to-apply](one-way-to-apply.md): the first short cut goes, cancelled bookings leave memory, and applying is bound by its instructions.
+- [applying-in-half-the-time](applying-in-half-the-time.md): a short cut for the usual commit, orders that wait until they are read, and a laptop after 10 million commits.
 - [copying-sealed-rows](copying-sealed-rows.md): a laptop could copy rows for a fifth of the cost of applying, and why it doesn't.
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.

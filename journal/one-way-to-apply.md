@@ -1,5 +1,7 @@
 # One way to apply a commit
 
+[A later design](applying-in-half-the-time.md) has a short cut again, and measures 10 million commits for real.
+
 **Decision.** One function, `view.apply` in `state/effect.go`, carries out every result, committed or tentative. A follower only *reads* numbers into the same `change` that a text decodes to (`state/follow_read.go`).
 The ledger keeps a commit's two entries open until its last effect, so the general code unpacks and stores each once (`state/ledger_open.go`). A cancelled booking goes to the shelf with its order and its request's row. Applying stays on one core.
 

@@ -1,7 +1,7 @@
 package state
 
 // Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
-// For those a follower goes from numbers straight to the booking's entry, which takes half the instructions that view.apply does.
+// For those a follower goes from numbers straight to the booking's entry, past the forty calls that view.apply makes.
 // journal/applying-in-half-the-time.md has the figures.
 //
 // This is a second statement of what view.apply, putBooking and replaceRow do for such a commit, and whoever changes those must look here.
