@@ -1,9 +1,9 @@
 # A slow voter lags, and holds no commit up
 
 **Decision.** A voter acknowledges a proposal once its disk has it, however far behind it is in applying, up to 1,024 proposals (`commit/applier.go`). It applies a flood in runs, which the group's messages pass, and spaces those by what replaying its own writes costs (`replica/applying.go`).
-Voters compare the time that a commit takes them, and a much slower one doesn't lead (`commit/pace.go`). Its sites leave it (`topology/share.go`).
+Voters compare the time that a commit takes them, and a much slower one doesn't lead (`commit/pace.go`). Its sites [leave it](sharing-the-sites.md).
 
-**Figure.** Five voters lost the primary's office, and one survivor had 40% of four cores. The others committed 15,000 to 20,000 a second before, and 35,000 to 55,000 after.
+**Figure.** Five voters lost the primary's office, and one survivor had about a third of its time. A return ran at 11,000 to 14,000 commits a second before. With half as many clients it now runs at 30,000 to 43,000, and at 22,000 to 26,000 if voters apply at once.
 Among 58 real camps, with 2.2 of a survivor's 8 cores withheld, the rate after the loss was 55,000 to 80,000 from the seventh second on. A final result at an office took 0.26 s typically and 2.0 s at p99, where it had taken 3.3 to 16 s and 13 to 28. That run had much else that was new, and the aim of 0.5 s is missed.
 
 **We would undo** the lagging if a slow voter's own clients mattered more than everybody else's, since they now wait for its lag. A voter must still apply everything before a return counts as settled.
@@ -26,7 +26,15 @@ All runs here had 12 cores of a machine whose load was 60 to 220, and the same b
 No rule of the group changes, so neither do the models. A voter could always hold committed entries that it had not applied, as after any start. The group's random faults now also run with hosts that lag, and so do two seeds in five of the simulation.
 
 By itself this took the rate beside the slow voter from 11,000 and 14,000 a second to 38,000, while the others had backlogs. But the return took as long, 41 s, because a third of the camps' writes waited at the slow voter, whose window moves only as it applies. It pays only together with moving its sites.
-With those and all that follows, half of three cores for the slow voter, and 1,500 writes a second at the offices, the whole return ran at 44,600 and 34,100 a second, against 21,500 in one run of the same build that applied at once. The offices' p99 was 2.4 and 3.8 s, against 13. Two more runs, one of each, never ended, since a voter refused one stand-in's backlog. Until then that which applied at once had made 40,000 to 50,000 a second, so the noise is as large as the difference.
+These runs have that and all that follows, in turns with the same build made to apply at once. The slow voter had 35% of three cores, and the offices wrote 1,500 times a second. The rate is over the whole return, with its start and its failover.
+
+| | applying at once | lagging |
+|-|-|-|
+| Commits a second | 22,300; 26,100; 25,600 | 29,800; 43,000; 33,200 |
+| The offices' p50 to a final result, s | 1.1; 1.2; 1.1 | 0.57; 0.45; 0.53 |
+| Their p99 | 18.7; 14.8; 20.3 | 7.4; 2.7; 6.2 |
+
+Earlier runs gave 21,500 and 20,600 against 44,600, 34,100, 35,600 and 28,700. Four more never ended, through a fault of the stand-ins. In one of those, with half of its time, the voter that applied at once kept up with 40,000 to 50,000 a second.
 
 **An acknowledgement still waits for the history's sync,** which also has the segments and bodies of earlier commits. A log of its own would be a new stored format. Twice as many bytes may be under way in place of that, unless a link is the limit; we have no figure for that change.
 
@@ -63,6 +71,7 @@ On the virtual machines a follower's lock took 12 to 16 µs a commit over all pr
 |-|-|
 | Keeping a tentative result while its effects still fit, without the rules | Replay would take a third. But a result states whole rows, so a reader could see one that a commit has since changed. |
 | Not saving peers' writes | It is 2% of a primary's time. Before any write of a client that may rest on one, it must be saved after all. Without a primary that is every write. |
+| Sated at 4,096 writes, and not 2,048 | The draft's queue is empty 5 to 16% of the time, and 0 to 3% with 6,144. But no rate moved beyond the noise, and fresh writes have more ahead of them. Both sides of the table above had 4,096. |
 | Slowing backlogs for a voter that lags | That bounds its clients' wait, and lets it set the rate again. |
 | The scheduler in place of turns, and of the intake | [As before](one-scheduler.md#what-we-left). A follower doesn't even learn what a write has cost, and it is followers that take most writes in. |
 
