@@ -74,6 +74,15 @@ Smaller changes drown in that noise, so these are from profiles of one lane, wit
 | A drift is indexed by key and resource (071543a8). On a bad day all slots lie in the same few periods, and were all compared. | Checks went from 1.05 to 0.55 on a bad day, and stayed at about 0.3 otherwise. |
 | Segments are numbered and packed ahead (27f807af). | That was 0.9 of the lock's 13.5 in `bench voters`. It was not timed afterwards. |
 
+One pair of runs of `bench voters` compares all of this release so far with 027dbb4e. Three voters and the rig shared 12 cores of the crowded machine, so it mostly measures their processor time, and not the draft.
+
+| 027dbb4e, and this release | commits a second | offices' p99, s | the dearest voter's µs |
+|-|-|-|-|
+| Usual mix | 30,700, and 41,500 | 7.5, and 1.1 | 96, and 65 |
+| Bad day | 18,400, and 38,700 | 16.6, and 1.5 | 165, and 77 |
+
+That is 1.35 and 2.1 times. The aim of 2 on both, with 8 quiet cores for each voter, has not been measured again.
+
 ## What did not pay
 
 - **Fetching a search's calendars together.** Taking the next 4 to 12 candidates off the heap saved up to a fifth of a search on a bad day. But the band has to widen for them, so the usual search got dearer, and all the guessing took as long as before. Fetching the top of the heap unsorted gained 0.15 µs a write at most, on a bad day.
