@@ -7,12 +7,13 @@
 
 | | sites | measured | target |
 |-|-|-|-|
-| p99 to a final result at an office | 2,000 | 0.33 s in three runs; up to 1.5 s in those in which the rig ran late | 0.3 s |
-| The same at a truck | 2,000 | 0.5 s | |
-| The primary's office is lost: the longest wait for a final result | 2,000 | 1.3 and 2.4 s at p99 | 5 s |
+| p99 to a final result at an office | 2,000 | 0.33 s in the best three runs, and up to 1.5 s as the rig ran later | 0.3 s |
+| The same at a truck | 2,000 | 0.5 s in those three | |
+| The primary's office is lost: p99 to a final result at a truck, over those 12 s | 2,000 | 1.3 and 2.4 s | 5 s |
 | All return from the dark: own results | 1,000 | 27 s | 30 s |
 | Then everything, over what 500 Mbit/s at each office need | 1,000 | 1.23 | 1.3 |
 | A truck that has missed a million commits: its own results | | 0.5 s | 5 s |
+| A truck's idle bytes, over TCP | 10; 200 | 12.3; 12.4 MB a day | 9 MB |
 
 **We would undo** the turns at the uplink if offices had routers that put the voters' own traffic first.
 
@@ -64,10 +65,17 @@ After that we let a voter's handshakes pass the sites' turns, and had it dial ag
 
 In a profile of the primary with 2,000 sites, 0.28 cores sent frames, 0.25 decoded and checked the trucks' writes one by one, and 0.3 were under the lock. A stream's first write costs 3 ms more, by design. A site that has returned keeps 0.7 MB of coders' models for as long as its link lasts.
 
+An idle truck's bytes don't grow with the sites. They are the heartbeats of two links, every 3 s each way, and [a camp's are the same](lone-replicas.md). Ten stand-ins on QUIC took 21 MB a day. Reaching 9 MB takes rarer heartbeats, and so a later notice of a lost voter.
+
 **The uplink is the limit.** Every site gets the whole log, so 2,000 sites at 3,000 writes a second take 530 Mbit/s, and their return 16 GB. Only relays, or replicas that hold a part, would change that.
 
 **The offices' p99** is 0.11 s with 30 sites, and its median hardly moves with 2,000. We suspected the beat, in which all links send at once, and spread their frames over 108 ms. In three pairs of runs the p99 was 0.65, 1.5 and 0.33 s without that, and 1.3, 1.3 and 0.49 with it, so we took it back.
 In those runs it followed the rig's own lateness, which was 0.11, 0.78, 0.08, 0.45, 0.76 and 0.23 s at p99. So the rig is the limit that we could see, and the voters had cores to spare.
+
+## A truck that has been away
+
+Its receipts were sought from where its log ends, if it had sent even one write whose result it lacks. That read all that it had missed. The search now jumps to where the log stood when the link opened, once those earlier results are found.
+We did not time that: the 0.5 s above is from before it, with the log's pages summed up already by the others' return. The test counts pages.
 
 ## A truck that has lost the primary
 
@@ -79,4 +87,5 @@ It still comes to every camp. And a camp that answers searches quickly itself, a
 
 - A return at 2,000 sites has not run with a processor for each truck, nor have that many links run by QUIC. A voter takes only 128 QUIC handshakes at a time, so most sites of a mass return keep to TCP for the life of their links.
 - A voter's connection to another can still be turned away among the 1,024, since nothing is known of it by then.
+- No receipt goes ahead of an archive, so a truck that has missed one waits for its base and the log.
 - Nothing bounds the trucks that one camp relays for.
