@@ -7,13 +7,13 @@
 
 | | sites | measured | target |
 |-|-|-|-|
-| p99 to a final result at an office | 2,000 | 0.33 s in the best three runs, and up to 1.5 s as the rig ran later | 0.3 s |
+| p99 to a final result at an office | 2,000 | 0.33 s in the best three runs, and up to 4.4 s as the rig ran later | 0.3 s |
 | The same at a truck | 2,000 | 0.5 s in those three | |
-| The primary's office is lost: p99 to a final result at a truck, over those 12 s | 2,000 | 1.3 and 2.4 s | 5 s |
-| All return from the dark: own results | 1,000 | 27 s | 30 s |
-| Then everything, over what 500 Mbit/s at each office need | 1,000 | 1.23 | 1.3 |
-| A truck that has missed a million commits: its own results | | 0.5 s | 5 s |
-| A truck's idle bytes, over TCP | 10; 200 | 12.3; 12.4 MB a day | 9 MB |
+| The primary's office is lost: the longest wait for a final result at a truck | 2,000 | 2.9 s in one run; the p99 was 1.3, 2.4 and 2.6 s in three | 5 s |
+| All return from the dark: own results | 1,000; 2,000 | 27 s; **36 s** | 30 s |
+| Then everything, over what the offices' uplinks need | 1,000; 2,000 | 1.23; **3.0** | 1.3 |
+| A truck that has missed a million commits: its own results | | 0.4 to 0.6 s | 5 s |
+| A truck's idle bytes, over TCP | 10; 200; 2,000 | **12.3; 12.4; 12.8 MB a day** | 9 MB |
 
 **We would undo** the turns at the uplink if offices had routers that put the voters' own traffic first.
 
@@ -22,7 +22,7 @@
 `emberlab bench sites` runs three real voters and [stand-ins](the-stand-in-rig.md) for the trucks. They dial and choose voters with the real `Policy` and `Router`, so a storm of dials or a change of voter is the product's own.
 A stand-in sees only which commits a frame has. One of them, the *witness*, decodes the log for all, and so each knows when its own results came. The model judges the whole log.
 
-These runs had 12 cores of a shared machine whose load was 80 to 110. The voters took about 4.7 of them, and the rig 3.9. **The emulated links between the offices run in the rig's process,** so whatever holds that up also holds up commits.
+These runs had 12 cores of a shared machine whose load was 80 to 150. The voters took about 4.7 of them, and the rig 3.9. **The emulated links between the offices run in the rig's process,** so whatever holds that up also holds up commits.
 The report's `generator_late_p99_ms` shows how late the rig ran. The links are TCP unless `--quic` is given.
 
 The first run ran out of open files, since each link through a proxy takes three. A stand-in now dials into the emulated network directly.
@@ -38,6 +38,7 @@ Each row adds to the one above. All sites are dark for 900,000 writes. These are
 | Only the first answer takes turns; turns at the uplink; short backlogs wait | 2,000, 1,000 | about 60 s | about 80 s | 4 s |
 | Stand-ins code their backlogs while dark | 1,000, 500 | 27 s | 52 s; 1.23 | 3.1 s |
 | The same | 2,000, 1,000 | stopped at 80 s | | |
+| At most 256 dials at a time | 2,000, 1,000 | 36 s | 133 s; 3.0 | |
 
 **Handshakes pushed each other out.** At 1,024 the oldest gave way, which is right against strangers who hold connections open. But 2,000 trucks dial a voter every 200 ms, so each handshake was closed just before it ended, and its truck dialed again.
 A newcomer is now turned away unless it comes from an address with fewer handshakes than another's, or the oldest is 4 s old. A site that is hung up on leaves that voter alone for about a second.
@@ -54,6 +55,9 @@ Instead 32 lone replicas have a turn, 8 more each second, and half as many whene
 **The rig itself.** Two thousand stand-ins that code a backlog each, or shake hands, have the work of two thousand machines. The offices' links then fell silent for over 2.5 s, the voters lost each other, and trucks without a primary dialed all the more.
 So stand-ins code their backlogs beforehand, and have at most 256 dials under way. With `--dialing 0`, 2,000 new keys had two links each after 5 to 8 s in eight runs. In one more, on a machine busier still, the voters lost each other for 45 s.
 After that we let a voter's handshakes pass the sites' turns, and had it dial again at once when it is hung up on.
+
+**All at one voter.** In the last run the machine's load was 130 to 150, and the rig ran 4.9 s late at p99. Each of the three voters lagged in turn during the return, and [sent all its sites away](sharing-the-sites.md). Some 1,300 trucks ended at one, and fetched the log through its uplink while the others' stood idle.
+Nothing moved them back, since a voter that has lagged takes no sites for two minutes, and sites that are catching up are not evened out. We would next let a voter refer the trucks that wait for a turn to any voter that has none waiting. That is not built.
 
 ## What a site costs
 
@@ -75,7 +79,7 @@ In those runs it followed the rig's own lateness, which was 0.11, 0.78, 0.08, 0.
 ## A truck that has been away
 
 Its receipts were sought from where its log ends, if it had sent even one write whose result it lacks. That read all that it had missed. The search now jumps to where the log stood when the link opened, once those earlier results are found.
-We did not time that: the 0.5 s above is from before it, with the log's pages summed up already by the others' return. The test counts pages.
+We did not time that: the truck took about as long before and after, since the others' return had summed up the log's pages already. The test counts pages.
 
 ## A truck that has lost the primary
 
