@@ -16,7 +16,7 @@ The issuer's file is a new one. An older release takes the rest of a line for th
 
 ## Other columns of a fleet
 
-`import` used to refuse any unknown column in a row without `in_service`, since "kaputt" under *Remarks* may mean that the unit is broken. So nearly every real file needed `--ignore`. Now the column is kept, and dispatch can read it. The import still refuses what plainly says so, such as "in the shop", or a yes or no under *Serviceable*. For any other remark it only warns. **That is a weaker guard than before:** a word that we have not foreseen leaves the unit bookable.
+`import` used to refuse any unknown column in a row without `in_service`, since "kaputt" under *Remarks* may mean that the unit is broken. So nearly every real file needed `--ignore`. Now the column is kept, and dispatch can read it. The import still refuses what plainly says so, such as "in the shop", or a yes or no under *Serviceable*. At first it only warned of any other remark, and so "kaputt" left its unit bookable. Now text under a heading such as *Remarks* is refused again, unless the column is named `attrs.Remarks`. **The guard is still weaker than before** under a heading that we have not foreseen.
 
 Of 75 variants of a small file, as spreadsheets save them, the ones that mattered were numbers. `4.000` from a German sheet compared as four, and `2 400,75` as no number, both without a word. Guessing would misread the other half of the world, so the value stays as typed, with a warning.
 

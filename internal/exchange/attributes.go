@@ -17,7 +17,7 @@ import (
 	"emberline/internal/fold"
 )
 
-// attributeMark stands before the heading of an attribute that would otherwise be taken for a field.
+// attributeMark stands before the heading of an attribute that would otherwise be taken for a field, or refused as free text.
 const attributeMark = "attrs."
 
 // attributeOf returns the attribute that a column of a fleet holds, or "" if it is a field, has no usable heading or is to be ignored.
@@ -53,9 +53,15 @@ func (f *findings) readAttributes(line int, l layout, cells []string, r *Row) er
 		heading, name := cmp.Or(strings.TrimSpace(l.headings[i]), fmt.Sprint("column ", i+1)), f.attributeOf(l, i)
 		undecoded := checkEncoding(heading, cell)
 		cell = strings.Join(strings.Fields(withoutControls(typed(cell))), " ")
-		if key := fold.Key(heading); l.ignores(i) && cell != "" && !r.HasService && !f.harmless[key] && !f.settled[key] && mayCallOff(l.keys[i], cell) {
+		switch key := fold.Key(heading); {
+		case !l.ignores(i) || cell == "" || r.HasService || f.harmless[key] || f.settled[key]:
+		case mayCallOff(l.keys[i], cell):
 			f.settled[key] = true
 			f.refuse(line, fmt.Errorf("%q has %.40q, which may mean that the unit is out of service; say that under %s, or give --ignore %[1]q", heading, cell, fieldService))
+		case freeText.MatchString(l.keys[i]) && !strings.HasPrefix(heading, attributeMark):
+			f.settled[key] = true
+			f.refuse(line, fmt.Errorf("%q has %.40q; if that can take a unit out of service, say so under %s, and otherwise call the column %q or give --ignore %[1]q",
+				heading, cell, fieldService, attributeMark+heading))
 		}
 		if name == "" {
 			continue

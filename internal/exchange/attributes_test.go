@@ -12,7 +12,7 @@ import (
 )
 
 func TestOtherColumnsBecomeAttributes(t *testing.T) {
-	file, err := readAlone(strings.NewReader("#,Unit ID,Kind,Lat,Long,Tank Capacity (gal),State,4WD,Last service,Phone,Rate,Remarks\n"+
+	file, err := readAlone(strings.NewReader("#,Unit ID,Kind,Lat,Long,Tank Capacity (gal),State,4WD,Last service,Phone,Rate,attrs.Remarks\n"+
 		"1,T-1,tender,44,-121,\"3,000\",IN,no,2027-03-01,'+1 541 555 0100,90,\"kaputt\n seit Montag\"\n"), nil, "rate")
 	if err != nil {
 		t.Fatal(err)
@@ -21,7 +21,7 @@ func TestOtherColumnsBecomeAttributes(t *testing.T) {
 	if diff := cmp.Diff(want, file.Rows[0].Attributes); diff != "" {
 		t.Error(diff)
 	}
-	if doubts := strings.Join(file.Doubts, "\n"); len(file.Doubts) != 2 || !strings.Contains(doubts, `"Remarks" is kept as text, and takes no unit out`) || !strings.Contains(doubts, "may misread") {
+	if doubts := strings.Join(file.Doubts, "\n"); len(file.Doubts) != 2 || !strings.Contains(doubts, `"attrs.Remarks" is kept as text, and takes no unit out`) || !strings.Contains(doubts, "may misread") {
 		t.Errorf("the doubts are %s", doubts)
 	}
 	if diff := cmp.Diff([]string{`the column "#"`, `the column "Rate"`}, file.Ignored); diff != "" {

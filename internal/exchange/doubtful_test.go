@@ -20,6 +20,7 @@ func TestAnIgnoredColumnThatCallsAUnitBrokenRefusesItsRow(t *testing.T) {
 		{"In maintenance", "yes", "no"},
 		{"Maintenance", "TRUE", "2027-03-01"},
 		{"Serviceable", "✗", "✓"},
+		{"Remarks", "kaputt", "new pump"},
 		{"Notes", "OOS", "new pump"},
 	} {
 		table := "id,kind,lat,lon," + c.heading + "\nT-1,tender,44,-121,"

@@ -77,7 +77,7 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 	for file, cause := range map[string]string{
 		with("in_service", "Status", "no", "Assigned"):       `line 3: Status: "Assigned" does not say`,
 		with("in_service", "in_sevrice"):                     `line 2: "in_sevrice" has "yes", which may`,
-		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 3: "Remark" has "OUT OF SERVICE", which may`,
+		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 2: "Remark" has "yes"; if that can`,
 		with("tags", "IN_SERVICE"):                           `line 1: both "IN_SERVICE" and "in_service"`,
 		with("ó", "\xf3"):                                    "line 3: \"Cami\\xf3n 2\" is in another encoding",
 		with("type1;4x4", "type1,4x4"):                       "line 2: wrong number of cells: 7",

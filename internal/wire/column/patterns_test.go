@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
@@ -61,6 +62,23 @@ func TestWholeSegmentsArriveAsNumbers(t *testing.T) {
 		l.carryNumbered(t, asSegments(slices.Concat(w.inTouch(w.writes(w.others, 2000, w.run)), w.entries(backlog), oddEntries(1)), 200))
 		if l.unnumbered > 0 {
 			t.Errorf("%d segments came as texts", l.unnumbered)
+		}
+	}
+}
+
+// Replies go as columns, between segments of patterns, and so does everything on a link of version 3.
+func TestWholeSegmentsArriveBesideRepliesOnEveryLink(t *testing.T) {
+	for _, version := range []uint16{release.Link031, release.LinkMax} {
+		for _, w := range []*workload{season(2000), badDay(2000), agency(t)} {
+			up, down := connection()
+			up.encoder.Link, down.encoder.Link = version, version
+			backlog := w.offered(w.writes(w.away, 1000, 1))
+			up.carry(t, wire.Writes(backlog))
+			segments := asSegments(slices.Concat(w.inTouch(w.writes(w.others, 2000, w.run)), w.entries(backlog), oddEntries(1)), 200)
+			down.carryNumbered(t, segments)
+			if all := down.unnumbered == len(segments)-1; down.unnumbered == 0 || all != (version == release.Link031) {
+				t.Errorf("version %d: %d of %d segments came as texts", version, down.unnumbered, len(segments))
+			}
 		}
 	}
 }
