@@ -102,8 +102,8 @@ func (c *contacts) confirmArrivals(log *bayou.Log, ls *links) {
 
 // share tells the other voters which sites this one has heard from.
 func (c *contacts) share(ls *links, now time.Duration) {
-	for _, l := range ls.listed {
-		if p := l.peer; l.session.Answered() {
+	for _, l := range ls.open { // a site may have only laptops, whose links are unlisted
+		if p := l.peer; !p.Lone() && l.session.Answered() {
 			c.note(p.Site, contact{at: p.HeardAt(), commit: p.Status().Commit, waiting: p.Status().Waiting, own: true})
 		}
 	}

@@ -58,6 +58,22 @@ func TestNobodySpeaksForALoneReplicaButItselfAndTheVoters(t *testing.T) {
 	}
 }
 
+// Its laptop is no lone replica, and no directory has a server there. It may still have shown commits that a force would lose.
+func TestASiteWithOnlyLaptopsIsRememberedOnceItIsDark(t *testing.T) {
+	g := newVoterAmong(t)
+	laptop := g.hear(wire.Member{Name: "e41", Site: "spike", Role: wire.Laptop}, wire.Status{Hops: 3, Waiting: 7})
+	g.pass(2*reportEvery, func() { g.say(laptop, wire.Status{Hops: 3, Waiting: 7}) })
+	g.drop(laptop)
+	g.pass(darkAfter+2*reportEvery, nil)
+	g.restart()
+	if got := (host{g.voter}).Sites(); !slices.ContainsFunc(got, func(s commit.Site) bool { return s.Name == "spike" && !s.Heard }) {
+		t.Errorf("a force would go by %+v", got)
+	}
+	if got := g.report().Overview().Sites; len(got) != 1 || got[0].Backlog != 7 {
+		t.Errorf("the overview has %+v", got)
+	}
+}
+
 func reportsOfTrucks(n int) (reports wire.Census) {
 	for i := range n {
 		reports = append(reports, wire.Report{Name: truck(i).Name, Site: truck(i).Site, Role: wire.Laptop, Release: "1", Ago: time.Hour})

@@ -44,6 +44,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A far office never counted again under steady writes](a-far-office-never-counted-again.md)
 - [One fast laptop dated the writes of a server that had restarted](a-fast-laptop-dated-a-restarted-servers-writes.md)
 - [A force lost the final results of a site that it called heard](a-force-lost-results-of-a-site-that-it-called-heard.md)
+- [A force overlooked a dark site that has only laptops](a-force-overlooked-a-site-of-laptops.md)
 - [A force passed over camps that it had not really heard](a-force-passed-over-camps-that-it-had-not-heard.md)
 - [A Go call could spend all its tries on forgotten connections](a-go-call-spent-its-tries-on-forgotten-connections.md)
 - [A returning camp covered a unit that had been taken all along](a-hidden-slot-was-covered.md)
