@@ -57,7 +57,7 @@ So stand-ins code their backlogs beforehand, and have at most 256 dials under wa
 After that we let a voter's handshakes pass the sites' turns, and had it dial again at once when it is hung up on.
 
 **All at one voter.** In the last run the machine's load was 130 to 150, and the rig ran 4.9 s late at p99. Each of the three voters lagged in turn during the return, and [sent all its sites away](sharing-the-sites.md). Some 1,300 trucks ended at one, and fetched the log through its uplink while the others' stood idle.
-Nothing moved them back, since a voter that has lagged takes no sites for two minutes, and sites that are catching up are not evened out. We would next let a voter refer the trucks that wait for a turn to any voter that has none waiting. That is not built.
+Nothing moved them back, since a voter that had lagged took no sites for two minutes, and sites that were catching up were not evened out. [Real trucks showed the same](a-thousand-real-trucks.md), and that entry has the mend. The 2,000 have not run again since.
 
 ## What a site costs
 

@@ -37,6 +37,8 @@ It goes by the fastest site, since a slow one may have its own link or processor
 
 **Number.** A voter with two sites more than the mean, or a sixteenth if that is more, refers the excess, 128 at a time. It picks sites that have been up to date for 10 s.
 
+**Trucks.** While lone replicas [wait for turns](a-thousand-sites.md) at any voter, the voters even out those queues in place of the last two rules. A voter with over 128 sites must lag for 10 s before they leave, and keeps them if only one other voter is left. [A run with real trucks](a-thousand-real-trucks.md) taught us both.
+
 A referred site has had all that it sent commit, so it sends nothing twice. It dials the named voter, turns to it once that has answered, and then finds a new standby. If it can't reach that voter it stays, and is not asked again for ten minutes.
 A site that leaves an overloaded voter does send again what had not reached the standby. That is wanted, since those writes were waiting at the slow one.
 
@@ -62,4 +64,4 @@ At first any site that was nearly up to date could be moved for evenness. In a r
 
 - A site that is the only one behind has nobody to be compared with. It leaves a voter that lags, but not one that only has a thin uplink.
 - Shares are even by voter. Two voters in one office take twice the uplink of an office with one.
-- Sites that are catching up are not evened out, since each would begin a new span at its new voter, which costs that up to a second of coding. With 1,000 trucks the lot left shares of 314 to 352, so the last office needed 6% longer than the mean.
+- Camps that are catching up are not evened out, since each would begin a new span at its new voter, which costs that up to a second of coding. So with capped uplinks, a voter that lags for a moment in a return of camps leaves its office's uplink unused.

@@ -39,7 +39,7 @@ func (r *Replica) fedSites() (sites []topology.Site) {
 	for _, l := range r.links.sites {
 		if status := l.peer.Status(); status.Follow {
 			sites = append(sites, topology.Site{
-				Share: &l.share, Sent: l.Sent.Load(), Hungry: l.session.Commit()+r.ReceiptLag < head,
+				Share: &l.share, Queues: l.trickles, Sent: l.Sent.Load(), Hungry: l.session.Commit()+r.ReceiptLag < head,
 				Movable: l.Version >= referralsFrom && l.queued == 0 && l.session.Drained(), Current: status.Commit+antientropy.CatchingUpLag > head,
 			})
 		} else {

@@ -35,6 +35,9 @@ const (
 	// A voter is overloaded once it has lagged by lagMax for lagLasts, and by outpacedBy times the voters' median.
 	// So most of them never are. It says so for overloadLasts longer.
 	lagMax, lagLasts, overloadLasts = 500 * time.Millisecond, time.Second, 10 * time.Second
+	// More than referralsMax sites that leave at once make the next voter lag. So they wait out a flood's
+	// usual lags, and don't go at all if only one other voter's uplink is left for them.
+	lagLastsWithMany = 10 * time.Second
 	// Lag is measured in steps of lagStep, up to lagStepsMax of them.
 	lagStep, lagStepsMax = 100 * time.Millisecond, 600
 
@@ -42,6 +45,8 @@ const (
 	fitFor, restFor = 5 * time.Second, 2 * time.Minute
 	// It may have unevenMin sites more than the mean, or one in unevenShare if that is more.
 	unevenMin, unevenShare = 2, 16
+	// Its queue may be queueUnevenMin longer than the mean, or a sixteenth.
+	queueUnevenMin = 8
 	// It feeds slowly if another has fed a site outpacedBy times as fast as it has fed any in paceReviews. The fastest
 	// site counts, since a slow one may have itself or its own link to blame. The other's pace counts for half as
 	// long, or the first voter to slow down with all the rest would seem the only one.
@@ -55,11 +60,11 @@ type Sharer struct {
 	// Eager is for a simulation, which has few sites. No share is then even enough.
 	Eager bool
 
-	load                wire.Load
-	reviewedAt          time.Duration
-	takesAt, referralAt time.Duration       // the earliest at which it takes sites, and refers any
-	paces               [paceReviews]uint32 // the latest first
-	pacedInRow          int
+	load                       wire.Load
+	reviewedAt                 time.Duration
+	fitAt, takesAt, referralAt time.Duration       // the earliest at which it takes sites that queue, takes others, and refers any
+	paces                      [paceReviews]uint32 // the latest first
+	pacedInRow                 int
 
 	unapplied              []sighting // of the commits that other voters have claimed, the oldest first
 	keptUpAt, overloadEnds time.Duration
@@ -83,6 +88,7 @@ type Site struct {
 	Hungry  bool   // the voter has far more for it than it has sent
 	Movable bool   // it heeds referrals, and would send none of its writes twice
 	Current bool   // it has applied about all commits
+	Queues  bool   // it waits for a turn at the voter's uplink
 }
 
 // A Colleague is another voter.
@@ -113,9 +119,13 @@ func (s *Sharer) Watch(now time.Duration, head, claimed bayou.CSN, others []Coll
 		lags = append(lags, c.Lag)
 	}
 	slices.Sort(lags)
-	if s.load.Lag < max(lagMax, outpacedBy*lags[len(others)/2]) {
+	many, lasts := s.load.Sites > referralsMax, lagLasts
+	if many {
+		lasts = lagLastsWithMany
+	}
+	if s.load.Lag < max(lagMax, outpacedBy*lags[len(others)/2]) || many && len(others) == 1 {
 		s.keptUpAt = now
-	} else if now-s.keptUpAt >= lagLasts {
+	} else if now-s.keptUpAt >= lasts {
 		s.overloadEnds = now + overloadLasts
 	}
 	if s.overloaded = now < s.overloadEnds; s.overloaded && s.load.Sites > 0 {
@@ -129,7 +139,7 @@ func (s *Sharer) Due(now time.Duration) bool { return now-s.reviewedAt >= Review
 // Review weighs the load, and sets or ends referrals. A fit voter has the primary's commits.
 func (s *Sharer) Review(now time.Duration, fit bool, sites []Site, others []Colleague) {
 	if fit = fit && !s.overloaded; !fit || s.reviewedAt == 0 {
-		s.takesAt = max(s.takesAt, now+fitFor)
+		s.fitAt, s.takesAt = now+fitFor, max(s.takesAt, now+fitFor)
 	}
 	s.measure(now, sites)
 	for _, site := range sites {
@@ -139,11 +149,39 @@ func (s *Sharer) Review(now time.Duration, fit bool, sites []Site, others []Coll
 			site.Refer = ""
 		}
 	}
-	others = slices.DeleteFunc(others, func(c Colleague) bool { return !c.Takes })
-	if fit && now >= s.referralAt && len(others) > 0 && !s.shedHungry(now, sites, others) {
-		s.evenOut(now, sites, others)
+	queue := slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return !site.Queues })
+	takers := slices.DeleteFunc(slices.Clone(others), func(c Colleague) bool { return !c.Takes })
+	switch {
+	case !fit || now < s.referralAt:
+	case len(queue) > 0 || slices.ContainsFunc(others, func(c Colleague) bool { return c.Queue > 0 }):
+		s.evenQueues(now, queue, others)
+	case len(takers) > 0 && !s.shedHungry(now, sites, takers):
+		s.evenOut(now, sites, takers)
 	}
 	s.load.Sites, s.load.Takes = uint32(len(sites)), now >= s.takesAt
+	s.load.Queue, s.load.Fit = uint32(len(queue)), now >= s.fitAt
+}
+
+// evenQueues is the only rule while any voter has a queue, since the offices' uplinks are then the limit. Queues of
+// one length keep them all busy to the end, whatever their rates. Even a voter that is resting takes its part.
+func (s *Sharer) evenQueues(now time.Duration, queue []Site, others []Colleague) {
+	others = slices.DeleteFunc(others, func(c Colleague) bool { return !c.Fit })
+	for i := range others {
+		others[i].Sites = others[i].Queue
+	}
+	told := min(len(queue), int(s.load.Queue)) // which is as old as the others' word
+	if excess, mean := excessOver(told, others); excess >= max(queueUnevenMin, mean/unevenShare) {
+		s.refer(now, queue, excess, others)
+	}
+}
+
+func excessOver(own int, others []Colleague) (excess, mean int) {
+	all := own
+	for _, c := range others {
+		all += int(c.Sites)
+	}
+	mean = (all + len(others)) / (len(others) + 1)
+	return own - mean, mean
 }
 
 func (s *Sharer) measure(now time.Duration, sites []Site) {
@@ -179,12 +217,7 @@ func (s *Sharer) shedHungry(now time.Duration, sites []Site, others []Colleague)
 
 // evenOut refers the sites that it has beyond the mean. It picks those that lose nothing by a change.
 func (s *Sharer) evenOut(now time.Duration, sites []Site, others []Colleague) {
-	all := len(sites)
-	for _, c := range others {
-		all += int(c.Sites)
-	}
-	mean := (all + len(others)) / (len(others) + 1)
-	excess := len(sites) - mean
+	excess, mean := excessOver(len(sites), others)
 	if s.Eager {
 		excess = 1
 	} else if excess < max(unevenMin, mean/unevenShare) {

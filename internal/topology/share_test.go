@@ -138,6 +138,43 @@ func TestAVoterThatFeedsSlowlyGivesUpSitesUntilItNoLongerDoes(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasLaggedTakesItsPartOfTheQueuesWithoutARest(t *testing.T) {
+	w := newOffices(true, 330, 330, 330)
+	w.pass(time.Minute)
+	lagging := w.all[0]
+	lagging.lag = 2 * time.Second
+	if w.pass(lagLastsWithMany); lagging.Overloaded() {
+		t.Fatal("hundreds of sites leave it for a short lag")
+	}
+	if w.pass(time.Second); !lagging.Overloaded() {
+		t.Fatal("it is not overloaded")
+	}
+	for i, o := range w.all[1:] {
+		o.sites = append(o.sites, lagging.sites[165*i:][:165]...)
+		for k := range o.sites {
+			o.sites[k].Queues = k >= 32
+		}
+	}
+	lagging.sites, lagging.lag = nil, 0
+	if w.pass(overloadLasts); w.moves > 0 {
+		t.Errorf("%d have moved to a voter that is overloaded", w.moves)
+	}
+	if w.pass(25 * time.Second); len(lagging.sites) < 270 || w.moves > 330 {
+		t.Errorf("the shares are %v after %d moves", w.shares(), w.moves)
+	}
+}
+
+func TestHundredsOfSitesAreNotAllSentToTheOnlyOtherVoter(t *testing.T) {
+	for sites, want := range map[int]bool{29: true, 500: false} {
+		w := newOffices(false, sites, sites)
+		w.pass(time.Minute)
+		w.all[1].lag = 2 * time.Second
+		if w.pass(2 * lagLastsWithMany); w.all[1].Overloaded() != want {
+			t.Errorf("with %d sites, overloaded is %t", sites, !want)
+		}
+	}
+}
+
 func TestNoSiteMovesWhileAllVotersFeedSlowly(t *testing.T) {
 	w := newOffices(true, 20, 20, 20)
 	w.pass(time.Minute)

@@ -152,6 +152,9 @@ type Load struct {
 	Takes bool   `cbor:"3,keyasint,omitempty"` // others may refer sites to it
 
 	Lag time.Duration `cbor:"4,keyasint,omitempty"` // for which it has known of a commit that it has yet to apply
+
+	Queue uint32 `cbor:"5,keyasint,omitempty"` // its sites that wait for a turn at its uplink
+	Fit   bool   `cbor:"6,keyasint,omitempty"` // others may refer such sites to it
 }
 
 // Troubles are the reasons for which a replica needs somebody, a bit for each. Their words stay at the

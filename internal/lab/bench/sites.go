@@ -25,6 +25,7 @@ type SitesOptions struct {
 	Dark       int           `default:"900000" help:"Writes that are made while all trucks are dark. With 0 they never are."`
 	Idle       time.Duration `default:"24s" help:"How long to count bytes while nobody writes."`
 	OfficeMbit int64         `default:"1000" help:"Cap each office's link at so many Mbit/s."`
+	Stall      time.Duration `placeholder:"T" help:"Slow the last voter to a tenth for so long as the trucks return, so that it lags."`
 	Dialing    int32         `default:"256" help:"Dials that all stand-ins together may have under way, or 0 for any number. Their handshakes can starve the emulated links."`
 	QUIC       bool          `name:"quic" help:"Link by QUIC, as real trucks do. Each stand-in then takes about twenty open files."`
 	Profiled   string        `default:"steady" enum:"linking,steady,dark" help:"The part that --profile covers: ${enum}."`
@@ -393,7 +394,7 @@ func (s *sitesRun) timeDark(ctx context.Context) error {
 	r.Stretch, _, err = s.measure(ctx, "dark", false, func() error {
 		began := s.now()
 		s.unlink = s.link(ctx, s.trucks...)
-		if err := s.awaitFinals(ctx, s.trucks...); err != nil {
+		if err := errors.Join(s.stall(ctx), s.awaitFinals(ctx, s.trucks...)); err != nil {
 			return err
 		}
 		var own []time.Duration
@@ -410,6 +411,17 @@ func (s *sitesRun) timeDark(ctx context.Context) error {
 		return err
 	})
 	return err
+}
+
+func (s *sitesRun) stall(ctx context.Context) error {
+	if s.variant.Stall <= 0 {
+		return nil
+	}
+	release, err := s.withhold(ctx, map[string]int{s.ranked[len(s.ranked)-1].Name: 90})
+	if err != nil {
+		return err
+	}
+	return errors.Join(sleep(ctx, s.variant.Stall), release())
 }
 
 func (s *sitesRun) timeAway(ctx context.Context) error {

@@ -15,14 +15,14 @@ import (
 const withholdEvery = 20 * time.Millisecond
 
 // withhold pauses each named voter for a percentage of the time, until the returned function is called.
-func (v *votersRun) withhold(ctx context.Context, percents map[string]int) (stop func() error, err error) {
+func (h *harness) withhold(ctx context.Context, percents map[string]int) (stop func() error, err error) {
 	for name, percent := range percents {
-		if !slices.ContainsFunc(v.replicas, func(r *replica) bool { return r.Name == name }) || percent < 1 || percent > 95 {
+		if !slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.Name == name }) || percent < 1 || percent > 95 {
 			return nil, fmt.Errorf("--withhold %s=%d: give a voter's name, and from 1 to 95 percent", name, percent)
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	lab, ended := v.lab.(*cluster.Cluster), make(chan error, len(percents))
+	lab, ended := h.lab.(*cluster.Cluster), make(chan error, len(percents))
 	for name, percent := range percents {
 		paused := withholdEvery * time.Duration(percent) / 100
 		go func() {
