@@ -101,3 +101,16 @@ func TestPriorityOrdersTheListsAndSuggestsADivert(t *testing.T) {
 	same(t, []any{far[0].Kind, far[0].Bookings}, []any{"too_far", []string{"far:1", "far:2"}})
 	same(t, must(s.Warnings(t.Context(), hour(24), time.Time{})).Warnings, far)
 }
+
+func TestAPlaceThatTheCrewNamedComesBeforeItsIncident(t *testing.T) {
+	s := newCluster(t).voter(node.Config{})
+	named, searching := at("Cedar", book("c:1", "T-1", 7, 9)), at("Cedar", book("c:3", "", 9, 11))
+	named.Book.Needs[0].Else = []client.Fallback{{Kind: "tender", WithinKM: 1, Near: &client.Point{Lat: 42, Lon: -121}}}
+	searching.Book.Needs[0].Else = []client.Fallback{{Kind: "tender", WithinKM: 1}}
+	must(s.SubmitBatch(t.Context(), []client.Write{incident("Cedar", 46, 1), book("p:1", "T-1", 6, 18), named, at("Cedar", book("c:2", "T-1", 8, 10)), searching}, final))
+	listed := must(client.Collect(s.Unfilled(t.Context(), client.UnfilledFilter{})))
+	same(t, []float64{listed[0].Places[0].Lat, listed[1].Places[0].Lat, listed[2].Needs[0].Else[0].Near.Lat}, []float64{42, 46, 46})
+	for i, offer := range must(s.Offers(t.Context(), client.OfferTerms{})).Offers {
+		same(t, offer.Unfilled, listed[i])
+	}
+}

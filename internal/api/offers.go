@@ -112,7 +112,7 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		}
 		if *count++; *count <= asked.most {
 			offer := offerOf(&requests[i], &offers[i], c.caller.Name)
-			moveToIncident(&offer.Unfilled, incidents[i])
+			placeSearches(&offer.Unfilled, incidents[i])
 			if d := offers[i].Divert; d != nil && c.oversees() {
 				offer.Divert = rd.diversionOf(c, &requests[i], d)
 			}
