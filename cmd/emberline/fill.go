@@ -93,6 +93,8 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 		o.Book = c.bookAsNamed(d, o.Unfilled)
 	case o.Divert != nil:
 		return nil, exitError{exitRejected, errors.New(phrase.Plain("it gets " + offerWords(o)))}
+	case o.Book == nil && o.Cause == client.OverLimit:
+		return nil, exitError{exitRejected, fmt.Errorf("nothing was booked: within %v km nothing as capable is free and within its duty limits; book shorter parts, give a wider --within, or as a dispatcher --override WHY", c.Within)}
 	case o.Book == nil:
 		return nil, exitError{exitRejected, fmt.Errorf("nothing was booked: nothing as capable is free within %v km; give a wider --within, or name a unit", c.Within)}
 	case o.KeepsRest:
@@ -139,7 +141,9 @@ func (c *fillCmd) fillAll(ctx context.Context, d *desk) error {
 		}
 	}
 	results, err := d.Fill(ctx, all.Offers)
-	if err != nil {
+	if err != nil && len(results) == 0 && !client.MayBeStored(err) {
+		return err
+	} else if err != nil {
 		return despite(err, fmt.Sprintf("%d of %d books are known to be stored, and more may be. Repeating the command is harmless.", len(results), all.Fillable))
 	}
 	if deadline := time.Now().Add(c.Timeout); c.Wait {
@@ -214,7 +218,7 @@ func offerWords(o client.Offer) string {
 		return "nothing, since it " + mayBeFilled(o.Unfilled)
 	}
 	if o.Divert != nil {
-		return "nothing, since none as capable is free; " + diversionWords(o)
+		return noneFree(o) + "; " + diversionWords(o)
 	}
 	var kept, words []string
 	for _, u := range o.Units {
@@ -234,7 +238,14 @@ func offerWords(o client.Offer) string {
 	if len(kept) > 0 {
 		return "keeps " + strings.Join(slices.Compact(kept), ", ") + ", with " + others
 	}
-	return cmp.Or(others, "nothing, since none as capable is free")
+	return cmp.Or(others, noneFree(o))
+}
+
+func noneFree(o client.Offer) string {
+	if o.Cause == client.OverLimit {
+		return "nothing, since none as capable is free and within its duty limits"
+	}
+	return "nothing, since none as capable is free"
 }
 
 // diversionWords ends with the command that would carry it out.

@@ -112,6 +112,18 @@ func TestFillAllInADarkCampAndAtTheOfficeGivesEachRequestOneUnit(t *testing.T) {
 	camp.expect("list --owner e41", 0, `^[^\n]*\n[^\n]*final[^\n]*\n$`)
 }
 
+func TestFillSaysWhyItBookedNothing(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	chief := l.as("chief", trust.Admin, "voter-1")
+	chief.expect("book T-14"+thatDay+"--wait", 0)
+	chief.expect("book T-14"+thatDay+"--request E-1 --wait", 3)
+	l.as("map", trust.Read, "voter-1").expect("fill --all", 6, "lacks the rights; use a token[^\n]*\n$")
+	chief.expect("limit put day 1m 24h --kind tender --wait", 0)
+	chief.expect("book T-22"+thatDay+"--request E-2 --wait", 3)
+	chief.expect("fill E-2", 3, "duty limits.*--override")
+	chief.expect("fill --all --dry-run", 0, "E-2 .* duty limits")
+}
+
 func TestAHandoverIsReadAtTheOfficeAndInADarkCamp(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, camp := l.as("hq", trust.Dispatcher, "voter-1"), l.as("ridge", trust.Dispatcher, campServer)

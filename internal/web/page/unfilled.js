@@ -106,7 +106,7 @@ function needLine(need, i, needs) {
 function offerLines(offer, km) {
   if (offer.book) return h('p', { class: offer.gaps && 'problem' }, `${offerWords(offer)}.`);
   return offer.may_be_filled_by?.map((booking) => h('p', { class: 'problem' }, `It may be filled already: ${dotted(heldWords(booking), booking.incident)}. If so, withdraw it.`)) ??
-    [h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km.`), offer.divert && h('p', {}, diversionWords(offer.divert))];
+    [h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km${offer.cause === 'over_limit' ? ', and within its duty limits' : ''}.`), offer.divert && h('p', {}, diversionWords(offer.divert))];
 }
 
 /** @type {(offer: Offer, km: number, onTick?: () => void) => HTMLElement} */
