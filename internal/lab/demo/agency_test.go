@@ -69,6 +69,21 @@ func TestAnIncidentHasAPlaceAndAPriority(t *testing.T) {
 	dispatch.sees("#unfilled-list tr", `Hotshots 7 · Pine \(priority 4\)[^]*diverted`)
 }
 
+func TestAReliefIsSoughtFromTheIncident(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.write(dispatcher, office, unit("X-1", "tender", "type1", "4x4"), unit("X-2", "tender", "type1", "4x4"), client.Write{PutIncident: &client.PutIncident{Name: "Mesa", Lat: 30, Lon: -100}})
+	r.write(engine, office, booking("Engine 41", "Mesa", "T-14", hour(6), hour(18)))
+	crew := r.open(engine, office)
+	crew.startReplacing("T-14")
+	crew.send()
+	crew.sees("#mine .card.final", "X-1")
+
+	r.write(engine, office, booking("Engine 41", "Mesa", "T-22", hour(6), hour(18)))
+	r.write(dispatcher, office, client.Write{OutOfService: &client.Downtime{Resource: "T-22", Start: hour(0), End: hour(20)}})
+	crew.pressLike("^Rebook with X-2")
+	crew.sees("#mine .card.final", "X-2")
+}
+
 func TestADutyLimitIsSetRefusesAndIsOverridden(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.tokens["chief"] = r.newToken("chief", trust.Admin)

@@ -67,10 +67,11 @@ const alike = (text) => matching(text).filter((r) => folded.get(r).id === fold(t
 // lookUp takes another spelling only if it fits one unit alone.
 export const lookUp = (text) => fleet.get(text) ?? fleet.get(text.trim()) ?? (alike(text).length === 1 ? alike(text)[0] : undefined);
 
-// asAsked returns a unit at the place where a crew asked for it, if that is among a request's places. It may be at another fire by now.
-export function asAsked(name, places = []) {
+// asAsked returns a unit at the place where a crew asked for it, if that is among a request's places, or else at its registered incident.
+// It may be at another fire by now.
+export function asAsked(name, { places = [], incident = '' }) {
   const unit = lookUp(name);
-  const { lat, lon } = places.find(({ resource }) => fold(resource) === fold(name)) ?? unit ?? {};
+  const { lat, lon } = places.find(({ resource }) => fold(resource) === fold(name)) ?? incidentNamed(incident) ?? unit ?? {};
   return unit && { ...unit, lat, lon };
 }
 

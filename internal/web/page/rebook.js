@@ -27,14 +27,14 @@ export function slotsToReplace(change) {
 // still fills its own request, so that part gets another. The change names it, unless a primary of 0.3.1 has decided the loss.
 export const requestOf = (change) => change.request ?? `part:${hashOf(`${change.booking} ${Date.parse(slotsToReplace(change)[0]?.end)}`)}`;
 
-function searchLike(id, places) {
-  const { kind, lat, lon, tags } = asAsked(id, places);
+function searchLike(id, change) {
+  const { kind, lat, lon, tags } = asAsked(id, change);
   return { kind, near: { lat, lon }, within_km: REBOOK_KM, ...demanding(tags ?? []) };
 }
 
 // offerFor returns the nearest free unit that is at least as capable as a slot's, or null.
-export async function offerFor({ resource, start, end }, places) {
-  const { kind, lat, lon, tags = [] } = asAsked(resource, places);
+export async function offerFor({ resource, start, end }, change) {
+  const { kind, lat, lon, tags = [] } = asAsked(resource, change);
   return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
@@ -45,7 +45,7 @@ export const keepTheRest = ({ keeping, mark }) => perform({ book: keeping.book }
 export async function rebook(change, offer) {
   const slots = slotsToReplace(change);
   if (!slots.length) throw new Error('That time is over.');
-  const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource, change.places)] }));
+  const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource, change)] }));
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, ['rebook', change, offer], () => find('bookings', change.booking));
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile

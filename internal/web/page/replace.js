@@ -3,7 +3,7 @@
 /** @import { Need } from 'api' */
 import { shunning } from './capable.js';
 import { minus } from './difference.js';
-import { fleet } from './fleet.js';
+import { fleet, incidentNamed } from './fleet.js';
 import { isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string, else?: Need['else'] }} Slot that of an unanswered edit has fallbacks, and may lack a resource */
@@ -30,14 +30,14 @@ function chosen(rows, broken) {
 
 /**
  * relief returns a need that can get none of some units. If it names the old unit, its fallbacks choose.
- * @type {(row: Row, shunned: string[]) => Need}
+ * @type {(row: Row, shunned: string[], incident: string) => Need}
  */
-function relief({ need, slot }, shunned) {
+function relief({ need, slot }, shunned, incident) {
   if (isOver(need)) throw new Error('That time is over. To correct the record, choose “Change”.');
   const start = Date.parse(need.start) < Date.parse(thisMinute()) ? thisMinute() : need.start;
   const fallbacks = shunning(need.else ?? [], shunned);
   if (!slot?.resource || need.resource !== slot.resource) return { ...need, start, else: fallbacks };
-  const { lat, lon } = fleet.get(slot.resource);
+  const { lat, lon } = incidentNamed(incident) ?? fleet.get(slot.resource);
   const others = fallbacks.filter(({ kind, resource }) => kind || resource).map((fallback) => (fallback.kind ? { ...fallback, near: { lat, lon } } : fallback));
   const resource = others[0]?.resource;
   if (!others.length) throw new Error(`Name the unit that is to replace ${slot.resource}, or add a fallback that finds one.`);
@@ -47,16 +47,16 @@ function relief({ need, slot }, shunned) {
 /**
  * replacement returns the needs of the amend: the reliefs, the other hours of the units that they relieve, and the rest of the booking.
  * The form was opened with `slots`. Those that are `held` differ if an edit has no answer yet.
- * @type {(rows: Row[], slots: Slot[], holding: { slots: Slot[], broken: string[] }) => { reliefs: Need[], relieved: Need[], others: Need[] }}
+ * @type {(rows: Row[], slots: Slot[], holding: { slots: Slot[], broken: string[] }, incident: string) => { reliefs: Need[], relieved: Need[], others: Need[] }}
  */
-export function replacement(rows, slots, { slots: held, broken }) {
+export function replacement(rows, slots, { slots: held, broken }, incident) {
   const replaced = chosen(rows, broken);
   // An amend may take its own slots again, so a search could also find another unit of the booking.
   /** @type {(need: Need, slot?: Slot) => string[]} */
   const ownUnits = (need, slot) => [...slots, ...held].filter((each) => each.resource && (each === slot || overlap(each, need))).map(({ resource }) => resource);
   /** @type {(need: Need) => Need} */
   const keeping = (need) => ({ ...need, else: shunning(need.else ?? [], ownUnits(need).filter((unit) => unit !== need.resource)) });
-  const reliefs = replaced.map((row) => relief(row, ownUnits(row.need, row.slot)));
+  const reliefs = replaced.map((row) => relief(row, ownUnits(row.need, row.slot), incident));
   const [relieved, others] = /** @type {Need[][]} */ ([[], []]);
   for (const slot of slots) {
     const row = rows.find((each) => each.slot === slot);
