@@ -49,15 +49,13 @@ func (c *revokeNameCmd) Run(ctx context.Context, h home) error {
 func (c *revokeNameCmd) namesInFile(ctx context.Context, d *desk, known *targets) (names []string, err error) {
 	defer c.From.Close()
 	usual := known.names()
-	err = exchange.ReadPeople(c.From, func(p exchange.Person) error {
+	_, err = exchange.ReadPeople(c.From, func(p exchange.Person) error {
 		names = append(names, p.Name)
 		if _, found := slices.BinarySearch(usual, p.Name); found || c.Force && trust.IsName(p.Name) {
 			return nil
 		}
 		for _, err := range d.AllowStale(func() {}).Bookings(ctx, client.Filter{Owner: p.Name}, client.PageSize(1)) {
-			if p.Name != "" {
-				return err
-			}
+			return err
 		}
 		return fmt.Errorf("this replica knows no token or booking of %q; give the name in full, as `emberline token list` does, or --force if it is right", p.Name)
 	})

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,7 +73,7 @@ func (c *tokenIssueCmd) issueAll(authority *trust.Authority) error {
 	}
 	var people []exchange.Person
 	var ids, tokens []string
-	if err := exchange.ReadPeople(c.From, func(p exchange.Person) error {
+	ignored, err := exchange.ReadPeople(c.From, func(p exchange.Person) error {
 		token, err := c.issue(authority, p)
 		bearer := trust.Claimed(token)
 		if p = (exchange.Person{Name: bearer.Name, Rights: bearer.Rights.String()}); !bearer.Expires.IsZero() {
@@ -79,19 +81,41 @@ func (c *tokenIssueCmd) issueAll(authority *trust.Authority) error {
 		}
 		people, ids, tokens = append(people, p), append(ids, bearer.Token.ID.String()), append(tokens, token)
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return invalidIf(fmt.Errorf("no token was issued from %s:\n%w", c.From.Name(), err))
 	}
-	err := saveFile(c.Out, func(w io.Writer) error {
+	if len(ignored) > 0 { // one may be meant for the rights or the expiry
+		fmt.Fprintf(os.Stderr, "emberline: warning: only name, rights and expires are read; ignored in %s: %s\n", c.From.Name(), strings.Join(ignored, ", "))
+	}
+	err = saveFile(c.Out, func(w io.Writer) error {
 		if err := trust.NoteIssued(c.Identity, tokens...); err != nil {
 			return err
 		}
 		return exchange.WriteTokens(w, people, ids, tokens)
 	})
 	if err == nil {
-		fmt.Fprintf(os.Stderr, "Issued %d tokens. Give each person only their own.\n", len(tokens))
+		fmt.Fprintf(os.Stderr, "Issued %d tokens: %s. Give each person only their own.\n", len(tokens), tally(people))
 	}
 	return err
+}
+
+// tally counts tokens by their rights, and those that never expire.
+func tally(people []exchange.Person) string {
+	byRights, lasting := map[string]int{}, 0
+	for _, p := range people {
+		if byRights[p.Rights]++; p.Expires == "" {
+			lasting++
+		}
+	}
+	var counts []string
+	for _, rights := range slices.Sorted(maps.Keys(byRights)) {
+		counts = append(counts, fmt.Sprint(byRights[rights], " ", rights))
+	}
+	if lasting > 0 {
+		counts = append(counts, fmt.Sprint("and ", lasting, " of them never expire"))
+	}
+	return strings.Join(counts, ", ")
 }
 
 func (c *tokenIssueCmd) Run(ctx context.Context, h home) error {

@@ -19,19 +19,19 @@ type Person struct {
 }
 
 // ReadPeople reads a table with the column name, and perhaps rights and expires. It calls each for every row.
-// If any row is bad, or each refuses it, the error has a line for that row.
-func ReadPeople(r io.Reader, each func(Person) error) error {
+// If any row is bad, or each refuses it, the error has a line for that row. It returns what it has passed over, in words.
+func ReadPeople(r io.Reader, each func(Person) error) (ignored []string, err error) {
 	data, err := readText(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f := &findings{ignored: map[string]bool{}}
 	rows := &peopleReader{each: each, lines: map[string]int{}}
 	f.readTable(data, findHeader(data, "it may also have rights and expires", []field{fieldName}, fieldRights, fieldExpires), rows)
 	if err = f.err(); err == nil && len(rows.lines) == 0 {
-		return errors.New("the file holds no people")
+		return nil, errors.New("the file holds no people")
 	}
-	return err
+	return f.Ignored, err
 }
 
 type peopleReader struct {
@@ -47,7 +47,9 @@ func (*peopleReader) holds(header, []string) string { return "" } // any title c
 
 func (p *peopleReader) readRow(h header, r record) error {
 	person := Person{Name: h.cell(r.cells, fieldName), Rights: strings.ToLower(h.cell(r.cells, fieldRights)), Expires: h.cell(r.cells, fieldExpires)}
-	if first, seen := p.lines[person.Name]; seen {
+	if person.Name == "" {
+		return errors.New("name: is missing")
+	} else if first, seen := p.lines[person.Name]; seen {
 		return fmt.Errorf("name: %q is already on line %d", person.Name, first)
 	}
 	p.lines[person.Name] = r.line

@@ -107,6 +107,7 @@ func TestPeopleGuide(t *testing.T) {
 		"hq$ emberline token list 2>&1\nTokens that were issued at ridge-server",
 		"hq$ emberline token list --good | wc -l\n3", // the heading, and the tokens of the two machines
 		"hq$ ! emberline token --from people.csv --out tokens.csv 2>&1\nexists",
+		`hq$ printf 'Name,Role,Last day\nkim,dispatcher,2099-11-01\n' | emberline token --from - 2>&1`+"\nthe column \"Role\", the column \"Last day\"\n1 crew, and 1 of them never expire",
 		`hq$ printf 'Name;Rights;Expires\nnew;crew;\nJo Doe;crew;\nal;boss;\nbo;;2001-01-01\nnew;;\n' > bad.csv`,
 		"hq$ ! emberline token --from bad.csv 2>&1\nno token was issued\nline 3:\nline 4: unknown rights\nline 5: expires\nline 6: name",
 		"hq$ ! emberline revoke name --from bad.csv 2>&1\nnothing was revoked\nline 2: this replica knows no token",
