@@ -70,7 +70,7 @@ func (c *inviteCmd) inviteLone(inviter *enrol.Inviter, known func() knownFleet) 
 	if fleet.err != nil {
 		return fmt.Errorf("this voter must be serving, to say which names are free: %w", fleet.err)
 	}
-	if err := fleet.admit(names, inviter.Voters); err != nil {
+	if err := fleet.admit(names, inviter.Voters, c.Replace); err != nil {
 		return exitError{exitInvalid, fmt.Errorf("nobody was invited: %w", err)}
 	}
 	offers := make([]enrol.Offer, len(names))
@@ -136,7 +136,7 @@ func (c *inviteCmd) loneNames() (names []string, err error) {
 }
 
 // admit says why some lone replicas can't be added, if so.
-func (f knownFleet) admit(names, voters []string) error {
+func (f knownFleet) admit(names, voters []string, replaces bool) error {
 	// Those keep track of only 1,024 sites, and a force at one would not hear from the others of their lone replicas.
 	if old := slices.DeleteFunc(slices.Clone(voters), func(v string) bool { return f.releases[v] != "" && !strings.HasPrefix(f.releases[v], "0.3.") }); len(old) > 0 {
 		return fmt.Errorf("lone replicas need release 0.4.0 or later at every voter; upgrade and start %s first", strings.Join(old, " and "))
@@ -147,14 +147,28 @@ func (f knownFleet) admit(names, voters []string) error {
 			count++
 		}
 	}
+	spellings := map[string]string{}
+	for name := range f.live {
+		spellings[strings.ToLower(name)] = name
+	}
+	var faults []error
 	for _, name := range names {
-		if _, listed := f.releases[name]; f.sites[strings.ToLower(name)] {
-			return fmt.Errorf("%s is the name of a camp or an office, and a lone replica's name is also that of its site", name)
-		} else if listed && !f.lone[name] {
-			return fmt.Errorf("%s is the name of a server", name)
-		} else if !f.live[name] {
+		switch _, listed := f.releases[name]; {
+		case f.sites[strings.ToLower(name)]:
+			faults = append(faults, fmt.Errorf("%s is the name of a camp or an office, and a lone replica's name is also that of its site", name))
+		case listed && !f.lone[name]:
+			faults = append(faults, fmt.Errorf("%s is the name of a server", name))
+		case f.live[name] && !replaces:
+			faults = append(faults, enrol.Taken(name))
+		case f.live[name]:
+		case spellings[strings.ToLower(name)] != "":
+			faults = append(faults, fmt.Errorf("%s is enrolled already as %s; spell it so, or choose another name", name, spellings[strings.ToLower(name)]))
+		default:
 			count++
 		}
+	}
+	if len(faults) > 0 {
+		return errors.Join(faults...)
 	}
 	if count > wire.MembersMax {
 		return fmt.Errorf("these would make %d, and %w", count, enrol.ErrFull)

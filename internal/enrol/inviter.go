@@ -167,10 +167,15 @@ func (in *Inviter) mayEnrol(authority *trust.Authority, s trust.Subject) error {
 	return nil
 }
 
+// Taken is the error for a name that a replica has.
+func Taken(name string) error {
+	return fmt.Errorf("%s is enrolled already; choose another name, or revoke that replica, or invite with --replace if it is destroyed", name)
+}
+
 // checkVacant is asked again when a code is used, since the name may have been taken meanwhile.
 func (in *Inviter) checkVacant(name string, replaces bool) error {
 	if !replaces && in.isTaken(name) {
-		return fmt.Errorf("%s is enrolled already; choose another name, or revoke that replica, or invite with --replace if it is destroyed", name)
+		return Taken(name)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ var synonyms = map[field][]string{
 	fieldRequest:  {"requestno", "requestnumber"},
 
 	fieldName:    {"user", "username", "login"},
-	fieldTruck:   {"name", "id", "unit", "unitid", "resourceid", "vehicle", "replica"},
+	fieldTruck:   {"name", "id", "unit", "unitid", "resourceid", "vehicle", "replica", "trucks", "names", "units", "vehicles"},
 	fieldExpires: {"expiry", "expiration", "expirydate", "expirationdate", "validuntil"},
 }
 

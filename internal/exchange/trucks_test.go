@@ -16,6 +16,7 @@ func TestReadTrucks(t *testing.T) {
 		wide:                           "t1 007",
 		"Engines of 2027;;\nBase;Unit ID;Crew\n\"Bend; north\";t1;a\nSisters;=\"007\";\n;;\n": "error line 4",
 		"Engines of 2027;;\nBase;Unit ID;Crew\n\"Bend; north\";t1;a\nSisters;007\n;;\n":       "t1 007",
+		"Trucks\nt1\n":                "t1",
 		"truck,name,id\nt1,Anna,5\n":  "t1",
 		"name,id\nAnna,t1\n":          "error rename one",
 		"t1,Bend\nt2,Sisters\n":       "error no column is named truck",
