@@ -1,12 +1,14 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -64,6 +66,11 @@ func TestBadRegistrationsNameTheirField(t *testing.T) {
 	} {
 		s.raw("POST /v1/writes", "{"+body+"}").want(t, http.StatusBadRequest, field)
 	}
+	empty := `"a": ""`
+	for i := range booking.AttributesMax {
+		empty += fmt.Sprintf(`, "a%d": ""`, i)
+	}
+	s.raw("POST /v1/writes", `{"put_resource": {`+unit+`, "attributes": {`+empty+`}}}`).want(t, http.StatusBadRequest, "put_resource.attributes")
 	s.raw("POST /v1/writes", `{"book": {`+need+`, "override": "why"}}`, "Authorization", "Bearer "+c.token(trust.Crew)).want(t, http.StatusForbidden, "book.override")
 	s.raw("GET /v1/availability?kind=tender&lat=44&lon=-121&within_km=9&start=2099-08-03T01:00:00Z&end=2099-08-03T02:00:00Z&where=gallons>1", "").want(t, http.StatusBadRequest, "where")
 	s.raw("GET /v1/warnings?kind=other", "").want(t, http.StatusBadRequest, "kind")

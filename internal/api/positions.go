@@ -7,12 +7,16 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -84,8 +88,10 @@ func sightingsIn(c *call, now time.Time) (names []string, seen []sighting, err e
 	}
 	for i, report := range sent.Positions {
 		place, p := pointOf(report.Lat, report.Lon)
-		if p == nil && (report.Resource == "" || len(report.Resource) > nameBytesMax) {
+		if p == nil && (report.Resource == "" || utf8.RuneCountInString(report.Resource) > booking.NameMax) {
 			p = invalid("resource", "is missing or too long", "give the unit's id")
+		} else if p == nil && strings.ContainsFunc(report.Resource, unicode.IsControl) {
+			p = invalid("resource", "has a control character", "remove it")
 		}
 		if p != nil {
 			return nil, nil, within(element("positions", i), p)

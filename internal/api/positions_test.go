@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/long"
 	"emberline/internal/node"
 	"emberline/internal/trust"
@@ -50,6 +51,9 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 	const good = `{"resource": "T-3", "lat": 45, "lon": -121}`
 	s.raw("POST /v1/positions", `{"positions": [`+good+`, {"resource": "T-1", "lon": 1}]}`).want(t, http.StatusBadRequest, "positions[1].lat")
 	s.raw("POST /v1/positions", `{"positions": [`+strings.Repeat(good+",", client.BatchMax)+good+`]}`).want(t, http.StatusRequestEntityTooLarge, "positions")
+	for _, name := range []string{`T-1\u009b`, strings.Repeat("x", booking.NameMax+1)} {
+		s.raw("POST /v1/positions", `{"positions": [{"resource": "`+name+`", "lat": 45, "lon": -121}]}`).want(t, http.StatusBadRequest, "positions[0].resource")
+	}
 	s.raw("POST /v1/positions?min_km=-1", `{"positions": [`+good+`]}`).want(t, http.StatusBadRequest, "min_km")
 	s.raw("POST /v1/positions", `{"positions": [`+good+`]}`, "Authorization", "Bearer "+c.token(trust.Crew)).want(t, http.StatusForbidden, "Authorization")
 	s.raw("POST /v1/positions?retry=true", `{"positions": []}`).want(t, http.StatusOK, "") // as the libraries send it again

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ import (
 var (
 	findParam      = param{name: "find", schema: text, doc: "give some text that the name or the site must have, in any case"}
 	problemsParam  = param{name: "problems", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true for only those that need somebody"}
-	loneLimitParam = param{name: "lone_limit", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(0.0)},
+	loneLimitParam = param{name: "lone_limit", schema: between(huma.TypeInteger, 0, math.MaxInt32),
 		doc: "give the most lone replicas to list; those with problems are chosen first, and then the longest silent"}
 )
 

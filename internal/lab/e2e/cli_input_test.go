@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 )
 
@@ -30,6 +31,13 @@ func TestImportReadsASpreadsheetAndNamesWhatItIgnores(t *testing.T) {
 	u.save("fleet.csv", "id,kind,lat,lon,Status\nD-2,dozer,44,-121,ready\nD-3,dozer,44,-121,in the shop\n")
 	u.expect("import fleet.csv", 2, `line 3: Status: "in the shop"`)
 	u.expect("show D-2", 5)
+	headings := "id,kind,lat,lon"
+	for i := range booking.AttributesMax + 1 {
+		headings += fmt.Sprint(",fact", i)
+	}
+	u.save("wide.csv", headings+"\nD-4,dozer,44,-121,7"+strings.Repeat(",", booking.AttributesMax)+"\n")
+	u.expect("import wide.csv --wait", 0, "kept as attributes")
+	u.expect("show D-4", 0, "fact0=7")
 }
 
 func TestCommandsCanNameWhatHasAComma(t *testing.T) {
