@@ -31,6 +31,7 @@ func main() {
 	flag.IntVar(&o.Offices, "offices", 3, "3, or 2 to lose, cut and restore whole offices as well")
 	flag.IntVar(&o.Camps, "camps", 2, "camps, each with a server")
 	flag.IntVar(&o.Laptops, "laptops", 2, "laptops in each camp")
+	flag.IntVar(&o.Trucks, "trucks", 0, "lone replicas")
 	flag.StringVar(&o.Link, "link", "geo", "the camps' link; the 60 s are promised for geo or better")
 	flag.IntVar(&o.KeepLog, "keep-log", 0, "make the voters keep only about this many writes")
 	flag.IntVar(&o.Archives, "archives", 2, "how often a season is closed")

@@ -78,7 +78,7 @@ func (s scene) toCamps(verb string) {
 // checkedClocks makes a laptop's clock slow and the primary's fast, while both can ask the others for the time.
 func (s scene) checkedClocks() {
 	wrong := []*replica{s.primary()}
-	if laptop := last(s.Replicas); laptop.Role == "laptop" {
+	if laptop := last(s.inCamps()); laptop.Role == "laptop" {
 		wrong = append(wrong, laptop)
 	}
 	s.play("wrong clocks in touch", names(wrong...), func() {

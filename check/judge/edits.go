@@ -20,6 +20,7 @@ const (
 	incidentPart
 	notePart
 	placePart
+	attributesPart
 	otherParts
 )
 
@@ -44,9 +45,13 @@ func (r *request) edits() (subject string, asked parts) {
 	case r.Release != nil:
 		return r.author + " booking " + r.Booking(), releasedPart
 	case r.PutResource != nil:
-		return r.author + " resource " + r.PutResource.ID, placePart | otherParts
+		return r.author + " resource " + r.PutResource.ID, placePart | otherParts | attributesPart.when(r.PutResource.Attributes != nil)
 	case r.Move != nil:
 		return r.author + " resource " + r.Move.Resource, placePart
+	case r.PutLimit != nil:
+		return r.author + " limit " + r.PutLimit.ID, otherParts
+	case r.PutIncident != nil:
+		return r.author + " incident " + record.Key(r.PutIncident.Name), otherParts
 	case r.PutHold != nil:
 		return r.author + " hold " + r.PutHold.ID, otherParts
 	}

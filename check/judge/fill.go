@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"check/record"
 )
@@ -141,7 +142,7 @@ func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) boo
 		}
 		sheltered = sheltered || h.InForce && own && asShown && h.Contains(slot.Window)
 	}
-	return (sheltered || !slices.ContainsFunc(d.outagesOf(slot), (*outage).live)) && len(d.blockers(slot)) == 0
+	return (sheltered || !slices.ContainsFunc(d.outagesOf(slot), (*outage).live)) && len(d.blockers(slot)) == 0 && !d.overLimit(slot, taken)
 }
 
 func (d *ruling) blockers(slot record.Slot) []*line {
@@ -193,6 +194,10 @@ func (d *ruling) divertsBefore(slot record.Slot, t record.Minute) bool {
 func (d *ruling) search(need record.Need, f record.Fallback, window record.Window, taken []record.Slot) (best string) {
 	const errorKM = 0.004
 	from := f.Near
+	if incident, registered := d.incidents[d.incident()]; d.uses(fromIncident, from == nil && registered) {
+		from = &incident.Place
+	}
+	d.uses(byAttributes, strings.Contains(f.Where, "attrs."))
 	if from == nil {
 		if from = d.askedAt(need.Resource); from == nil {
 			return ""
@@ -215,6 +220,19 @@ func (d *ruling) search(need record.Need, f record.Fallback, window record.Windo
 	}
 	d.unsure = d.unsure || best != "" && (second-nearest < errorKM || nearest > f.WithinKM-errorKM)
 	return best
+}
+
+// incident gives the key of the one that the write gives, or else of its booking's.
+func (d *ruling) incident() string {
+	switch r := d.request; {
+	case r.Book != nil:
+		return record.Key(r.Book.Incident)
+	case r.Amend.Incident != nil && d.sets&incidentPart != 0:
+		return record.Key(*r.Amend.Incident)
+	case d.bookings[r.Booking()] != nil:
+		return record.Key(d.bookings[r.Booking()].now().incident)
+	}
+	return record.Key(d.lost[d.request.Booking()].labels.incident)
 }
 
 // askedAt gives where the write's replica had a unit. That is rounded, so a unit that still rounds to it counts as where it is.

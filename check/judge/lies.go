@@ -9,7 +9,7 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfStreams, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfStreams, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests, liesOfAgency)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {

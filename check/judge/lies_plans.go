@@ -136,7 +136,7 @@ var liesOfRequests = []lie{
 				!slices.ContainsFunc(c.Unfilled, func(o record.Unfilled) bool { return listedWant(o).key == listedWant(u).key })
 		})
 		c.Unfilled = append(slices.Clone(c.Unfilled), earlier[c.ID][i])
-		slices.SortStableFunc(c.Unfilled, func(a, b record.Unfilled) int { return listedWant(a).compare(listedWant(b)) })
+		slices.SortStableFunc(c.Unfilled, func(a, b record.Unfilled) int { return l.world.compare(listedWant(a), listedWant(b)) })
 	}},
 	{"a history lacks an edit", histories, func(l liar) { c := l.longHistory(); c.History = slices.Delete(c.History, 1, 2) }},
 	{"a history names another author", histories, func(l liar) { l.longHistory().History[1].By = &record.Author{Name: "ghost"} }},

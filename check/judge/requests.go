@@ -153,14 +153,15 @@ func (j *judge) noteRefusedPlan(e *entry) {
 	}
 }
 
-// compare orders wants as the list does.
-func (x *want) compare(o *want) int {
+// compare orders wants as the list does. The load never changes a priority.
+func (w *world) compare(x, o *want) int {
+	priority := func(x *want) int { return cmp.Or(w.incidents[x.key.incident].Priority, 6) }
 	soonest := func(x *want) record.Minute {
 		return slices.MinFunc(x.needs, func(a, b record.Slot) int { return cmp.Compare(a.Start, b.Start) }).Start
 	}
 	switch {
 	case x.urgent == o.urgent:
-		return cmp.Compare(soonest(x), soonest(o))
+		return cmp.Or(cmp.Compare(priority(x), priority(o)), cmp.Compare(soonest(x), soonest(o)))
 	case x.urgent:
 		return -1
 	}
@@ -176,7 +177,7 @@ func (v view) timesOfUnfilled() spans {
 	shown, previous := map[requestKey]*want{}, (*want)(nil)
 	for _, u := range v.Unfilled {
 		x := listedWant(u)
-		if !v.expect(unfilled, shown[x.key] == nil && len(x.needs) > 0 && (previous == nil || previous.compare(x) <= 0), "%v has %+v twice, out of order or without needs", v.Call, u) {
+		if !v.expect(unfilled, shown[x.key] == nil && len(x.needs) > 0 && (previous == nil || v.world.compare(previous, x) <= 0), "%v has %+v twice, out of order or without needs", v.Call, u) {
 			return always
 		}
 		shown[x.key], previous = x, x
@@ -203,7 +204,7 @@ func (v view) timesOfUnfilled() spans {
 		case listed != nil && listed.booking == x.booking && listed.owner == x.owner && record.SameSlots(listed.needs, x.needs) && listed.cause == x.cause && (x.unsure || listed.urgent == x.urgent):
 			explained[x.key] = append(explained[x.key], open...)
 		case x.unsure || endedBy(x.needs, now.End):
-		case listed == nil && v.Next == nil, listed != nil && x.compare(listed) < 0:
+		case listed == nil && v.Next == nil, listed != nil && v.world.compare(x, listed) < 0:
 			if wrong = append(wrong, open...); open.covers(v.bounds) {
 				*v.amiss += fmt.Sprintf("it lacks %+v. ", *x)
 			}

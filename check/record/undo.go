@@ -45,6 +45,7 @@ func (u *undo) saveCall(c *Call) {
 	saveAll(u, c.Bookings)
 	saveAll(u, c.Changes)
 	saveAll(u, c.History)
+	saveAll(u, c.Warnings)
 	for _, w := range saveAll(u, c.Writes) {
 		save(u, w.Book)
 	}
