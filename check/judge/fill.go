@@ -136,7 +136,7 @@ func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) boo
 	}
 	sheltered := false
 	for _, h := range d.holdsOn(slot) {
-		own := h.Site == d.Site && (d.Shown != nil && d.Shown.Outcome == "pending" || slices.ContainsFunc(d.shown, slot.Same))
+		own := h.Site == d.Site && (d.holdsOpen || d.Shown != nil && d.Shown.Outcome == "pending" || slices.ContainsFunc(d.shown, slot.Same))
 		if h.InForce && !own && !slices.Contains(d.passing, h.ID) {
 			return false
 		}

@@ -133,15 +133,11 @@ func (d *ruling) overLimit(slot record.Slot, taken []record.Slot) bool {
 	return d.uses(limitRules, true) && d.excuse(d.entry, slot, held) == ""
 }
 
-// overLimitInOwnHold says whether a first choice that its own site's hold keeps from the write would pass a limit too.
-func (d *ruling) overLimitInOwnHold() bool {
-	wanted := from(firstChoices(d.needs), d.floor)
-	for i, slot := range wanted {
-		if d.meetsOwnHold(slot) && d.overLimit(slot, wanted[:i]) {
-			return true
-		}
-	}
-	return false
+// overLimitWithHoldsOpen says whether a refused write would meet a limit if its own site's holds were open to it.
+func (d *ruling) overLimitWithHoldsOpen() bool {
+	open := *d
+	open.holdsOpen, open.rules = true, nil
+	return !d.tookEffect() && d.among(open.fill()) && slices.Contains(open.rules, limitRules)
 }
 
 // judgeDuty sees that no commit has added time beyond a limit without an excuse. It goes only by the slots before and after.
