@@ -54,6 +54,15 @@ func (v *view) putAttributes(resource string, a Attributes, by Entered) {
 	v.rows.putMember(&m)
 }
 
+// attributesInDoubt reports whether they may not be those that the member's last put has left for good. A result
+// that comes ahead of the log leaves those of the view unless it states any, and a missing commit may have changed them.
+func (m *member) attributesInDoubt() bool {
+	if m.described == nil {
+		return m.putBy != ""
+	}
+	return m.described.Tentative || m.described.version != m.putBy
+}
+
 // describes reports whether an effect gives sound attributes to the resource that another has put. It then can't fail, and
 // needs no trial, which would copy the fleet for each unit of an import.
 func (e *Effect) describes(put *Effect) bool {

@@ -1,6 +1,9 @@
 package state
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestAPutWithAttributesIsAppliedWithoutATrial(t *testing.T) {
 	s, gallons := New(), AttributesOf(map[string]string{"gallons": "3000"})
@@ -13,4 +16,20 @@ func TestAPutWithAttributesIsAppliedWithoutATrial(t *testing.T) {
 		_, _, known := s.Resource("U")
 		equal(t, "refused, and nothing changed", err != nil && !known, true)
 	}
+}
+
+// A move doesn't state the attributes, which a missing commit may have changed.
+func TestAResourceAheadOfTheLogIsFinalOnlyWithItsAttributes(t *testing.T) {
+	o := withOneBooking(t)
+	gallons := Effect{Kind: PutAttributes, Of: "T", Note: string(AttributesOf(map[string]string{"gallons": "3000"}))}
+	expect := func(commit uint64, want bool, effects ...Effect) {
+		t.Helper()
+		equal(t, "applied", o.ApplyEarly(commit, commit, 1, fmt.Sprint("e:", commit), resultOf(effects...)), true)
+		_, tentative, _ := o.Resource("T")
+		equal(t, fmt.Sprint("tentative after commit ", commit), tentative, want)
+	}
+	expect(80, true, put("T"))
+	expect(70, true, put("T"), gallons)
+	expect(90, false, put("T"), gallons)
+	expect(95, true, put("T"))
 }

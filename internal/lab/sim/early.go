@@ -190,11 +190,7 @@ func finalBooking(r state.Reader, id string) []string {
 
 func finalResource(r state.Reader, id string) (rows []string) {
 	if resource, tentative, ok := r.Resource(id); ok && !tentative {
-		attributes := resource.Attributes // a row of their own, which a move ahead of the log doesn't state
-		resource.Attributes = ""
-		if rows = append(rows, spellRow("resource", resource)); attributes != "" {
-			rows = append(rows, spellRow("attributes", id, attributes.Map()))
-		}
+		rows = append(rows, spellRow("resource", resource))
 	}
 	for _, w := range r.ServiceWindows(id) {
 		if !w.Tentative {
