@@ -49,7 +49,7 @@ func main() {
 	flag.BoolVar(&o.Short, "short", false, "make one small run of two offices, judge it, and plant the lies in it")
 	flag.Parse()
 	if o.Short {
-		*selfTest = true
+		*selfTest, o.Trucks = true, max(o.Trucks, 1)
 		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 1, 18, 500
 	}
 	if *selfTest {

@@ -520,3 +520,37 @@ That guess was right. In 13 of 18 runs of another checker, keepers still wrote 1
 We thought of waiting only until no hold is in force. But a server may join a hold after it has been stood down, so that marks no end. The cost is that a wrong read which mends itself within that minute is now left to the readers that never stop.
 
 Seed 9202, on thin links, raised two alarms about a crew's own writes. The crew's own plan had cancelled the booking. The judge forgot what it knew of a booking when its crew edited that, but not when a step of a plan did. It now does, for the steps of every alternative, since any may be the one that a tentative view takes.
+
+## Rules level 5
+
+Somebody who had written none of it added promises 114 to 124 from the documents, and read the product's code only to explain two failures.
+**No commit passed a duty limit without an excuse,** in 21,173 cases in the runs from 510003 to 510009. Two dark camps together passed the pilot's limit 95 times, and the later book lost. **The runs found one wrong answer, which is mended (J).**
+
+The limits bind the fleet that all crews fight over, and not one of their own. That way they meet every plan, divert, cover and overtaken edit that the load already has. The judge has them twice: as a rule in its copy of the booking rules, and as a condition on the slots before and after each commit, which knows nothing of how a need is filled.
+
+No seed was run twice. The machine had 32 cores and a load of 100 to 380. The violations are those that the judge gave at the time.
+
+| seed | flags | code | commits | violations |
+|-|-|-|-|-|
+| 510001 | `--duration 90s --flood 2000`, with the earlier check | 6230bcbf | 61,844 | **14 of "62, 74" (K)** |
+| 510002 | `--duration 40s --flood 500 --archives 1 --trucks 2` | 6230bcbf | | The driver crashed, since the lab gives a truck the role `laptop`. |
+| 510003 | `--duration 30s --flood 500 --archives 1 --trucks 2` | 6230bcbf | 29,506 | 1 of "115", which was false |
+| 510004 | `--short --trucks 1` | 6230bcbf | 15,948 | 3 of "115", which were false; 162 of 167 lies had a place, and were caught |
+| 510005 | `--duration 2m --flood 2000 --trucks 3 --wide` | 688d9ff7 | 54,856 | **1 of "6, 36" (J)**; 4 of "51" and 1 of "56" (L) |
+| 510006 | `--duration 2m --flood 1000 --voters 5 --camps 3 --laptops 1 --archives 1` | 688d9ff7 | 53,152 | 1 of "51" (L) |
+| 510007 | `--short --trucks 1` | 688d9ff7 | 16,281 | none; 165 lies had a place, and were caught |
+| 510008 | `--duration 1m --flood 1000 --trucks 2 --offices 2 --camps 3 --laptops 1 --archives 1` | 688d9ff7 | 63,689 | **1 of "6, 36" (J)** |
+| 510009 | `--duration 1m --flood 2000 --trucks 2 --archives 1` | ae56f929, with J mended | 58,447 | none |
+
+- **J.** A returning camp got the result of its own `move` ahead of the log. That states the unit's row, but not its attributes, which a missing commit had changed. So the camp showed the new place with the old attributes, and called that `committed`. The simulation judged the attributes as a row of their own, and so could not object; it now takes a resource whole.
+  Such a resource is now `tentative` until the log has come. To state the attributes with every move would have kept it final, but would have put them in the result of each tracker's report.
+- **K, which is open.** A laptop's clock was set an hour slow, and its camp's server noted that. The server's own was then set an hour fast, the camp was cut off, and the laptop restarted with the right time. It was now an hour behind the server, just as noted, so the two "agreed", and the whole camp dated its writes an hour ahead. A unit test with those three steps shows it, and doesn't with an error of two hours.
+  That is [the limit](../spec/limits.md) of a clock that is set while its program is off. To ignore a note when the laptop agrees with the last known time would only move the fault to a server that has slept for just that hour. The judge still objects, so a run that draws both errors fails.
+- **L.** Replicas of both clusters said within the same few seconds that their disks had stopped answering, and all were on one disk. A carried file took 28 s to read just before, and its client gave up at 30 s. We take both for the machine's, but did not measure the disk then.
+
+The false alarms were refusals as `over_limit` of slots in the site's own hold. The specification gives such a refusal the cause that it would have with that hold open, and the judge had stopped at the hold. Both records pass now.
+
+The 17 new lies were each tried in up to 12 places of 510004, and none was missed. Those about incidents and attributes only have a search fail, which any rule would catch. So the judge was also broken on purpose, on the record of 510003. It then objected 37 times if it ignored an incident's place, 25 times if a unit without a number passed `attrs.gallons < 2000`, and 3 times if a cover was no excuse.
+
+One rule is narrower: a booking of which a dispatcher has `told` is no longer judged for being listed needlessly, since that is one more open answer. Only a third of the crews are ever told.
+The specification's order of unfilled requests lacked the priorities, and now has them. Not judged: the warnings `too_far` and `unknown_incident`, removed incidents, the choice of offers, and a tentative result against the limits, but for the pilot.
