@@ -89,3 +89,15 @@ The first 28 mixed seeds after that reshuffle found a bug. Seed 7 at 98ef9884 ha
 Another reshuffle showed that a seed with a thief did not always repeat its run: 4 runs of 16 in one process differed, and none of 4 in processes of their own.
 **We suspected map order, and then the shared zstd coder.** The first frame that differed was a block of commits whose text was zeros and scraps of other blocks.
 The thief kept blocks to send again, in memory that the decoder had only lent, and that another run then used. So he had been replaying rubbish. He now keeps a copy.
+
+## Three tests of receipts run alone
+
+At a load of 350 they failed. Two waited a minute for a log of several megabytes, and the third outlasted its event stream. Recent changes to receipts were the suspect, and were not the cause:
+
+| Condition | Before those changes | After them |
+|-|-|-|
+| One test, on one core | passes in 13 s | passes in 13 s |
+| The same, beside 40 busy loops | passes in 64 s | passes in 83 s |
+| Two tests, with the test's process stopped for up to 0.3 or 0.8 s between runs of 20 ms | both fail as in CI | both fail as in CI |
+
+Each is one run. The emulated links run in the test's process, so a starved test has a far slower link than it names. The three now run in `alone`, with the same limits and workload, which adds about 50 s.

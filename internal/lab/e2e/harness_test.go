@@ -72,6 +72,7 @@ func up(t *testing.T, spec cluster.Spec) *lab {
 // upAlone is for a test that allows no election. All labs' links run in this process, which
 // another test's large allocations can stop for a second under the race detector. Other programs
 // can hold a voter up for as long, and the rest must then take it for dead.
+// It is also for one that needs a link's full rate, which a link that keeps stopping doesn't have.
 // Name such a test in .ci/run, which runs no other package beside it.
 func upAlone(t *testing.T, spec cluster.Spec) *lab {
 	goFirst(t)

@@ -74,7 +74,7 @@ func (l *lab) expectCommittedViewBehind(c *client.Client, id string) {
 
 func TestResultsComeAheadOfTheLog(t *testing.T) {
 	long.Only(t)
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
+	l := upAlone(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
 	l.must(l.Cut("camp-1"))
 	e41 := l.issue("e41", trust.Crew)
 	writer := e41.at(campLaptop)
@@ -151,7 +151,7 @@ func TestResultsComeAheadOfTheLog(t *testing.T) {
 
 func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
 	long.Only(t)
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l := upAlone(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	l.commitMuch()
 	h7 := l.issue("h7", trust.Crew).at("voter-1")
@@ -181,7 +181,7 @@ func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
 
 func TestAFinalBookingDoesNotTakeTheWordsOfARivalsBook(t *testing.T) {
 	long.Only(t)
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l := upAlone(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	l.commitMuch()
 	h7 := l.issue("h7", trust.Crew)
