@@ -32,7 +32,11 @@ func (a *applier) skipToBase() { a.applied = a.log.Base() }
 func (a *applier) rewind() { a.applied, a.appliable, a.wanted = a.log.Base(), 0, 0 }
 
 // lags reports whether committed entries wait for the host.
-func (a *applier) lags() bool { return a.applied.Index < a.appliable && a.wanted <= a.host.Commit() }
+func (a *applier) lags() bool { return a.hasNext() && a.wanted <= a.host.Commit() }
+
+func (a *applier) hasNext() bool {
+	return a.applied.Index < a.appliable && !a.log.LeapIsNews(a.log.Hard().GetCommit())
+}
 
 // overlapping yields the proposals that have yet to be applied and overlap some commits, each with its first CSN.
 func (a *applier) overlapping(from, to bayou.CSN) iter.Seq2[bayou.CSN, []byte] {
@@ -47,7 +51,7 @@ func (a *applier) overlapping(from, to bayou.CSN) iter.Seq2[bayou.CSN, []byte] {
 
 // apply hands committed proposals to the host, up to the first that doesn't fit yet or that the host puts off.
 func (a *applier) apply() {
-	for a.applied.Index < a.appliable && !a.log.LeapIsNews(a.log.Hard().GetCommit()) {
+	for a.hasNext() {
 		e := a.log.Entry(a.applied.Index + 1)
 		first, last, proposal := raftlog.ProposalIn(e)
 		if first > a.host.Commit()+1 {

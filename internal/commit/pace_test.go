@@ -36,6 +36,19 @@ func TestAVoterThatIsSlowToApplyHoldsNoCommitUp(t *testing.T) {
 	}
 }
 
+// A force goes by the commits that settled voters report, and asks to give up the sites that have shown more.
+func TestAVoterIsNotSettledUntilItHasAppliedWhatIsCommitted(t *testing.T) {
+	c, _, followers := threeSurvivors(t)
+	slow := followers[0]
+	c.run(reconnectTime)
+	slow.applyTime, slow.noFetching = time.Hour, true
+	c.run(time.Second)
+	slow.group.loss.saveHistory()
+	if c.run(time.Second); slow.group.Unapplied() == 0 || slow.group.report().Settled {
+		t.Errorf("%d entries wait, and it reports %+v", slow.group.Unapplied(), slow.group.report())
+	}
+}
+
 func TestWhatWaitsToBeAppliedIsBounded(t *testing.T) {
 	c, primary, followers := threeSurvivors(t)
 	slow := followers[0]

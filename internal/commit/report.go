@@ -16,7 +16,7 @@ type report struct {
 	Incarnation uint64
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
 	Empty, Old  bool    // its data folder
-	Settled     bool    // it has been running for reconnectTime, and Commit is durable
+	Settled     bool    // it has been running for reconnectTime, and Commit is durable and all that it can apply
 	Led         bool    // it has a primary
 	Commit      bayou.CSN
 	Offered     bayou.CSN // the highest commit that a linked replica may yet deliver
@@ -89,7 +89,7 @@ func (g *Group) report() report {
 	m := g.memory
 	r := report{
 		Incarnation: g.incarnation, Empty: g.log.Empty(), Old: g.recovery.folderIsOld(), Led: g.leader != raft.None, Commit: g.host.Commit(), Mark: m.mark,
-		Settled: g.clock.now >= reconnectTime && g.loss.savingHistory() && g.durable >= g.loss.reporter.mark,
+		Settled: g.clock.now >= reconnectTime && !g.applier.lags() && g.loss.savingHistory() && g.durable >= g.loss.reporter.mark,
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -28,6 +29,73 @@ func TestAVoterAcknowledgesWhatItHasYetToApply(t *testing.T) {
 	n.start(third)
 	if n.run(10 * time.Second); slow.db.log.Head() != last {
 		t.Errorf("it is at %+v, and not at %+v", slow.db.log.Head(), last)
+	}
+}
+
+// The voter puts off its election for a camp that is out of reach, for longer than a start looks for peers.
+func TestAnOnlyVoterShowsAllThatItHadCommittedWhenReadsBegin(t *testing.T) {
+	for name, meanwhile := range map[string]func(*network, *machine){
+		"at rest": func(*network, *machine) {},
+		"with a slow disk": func(n *network, m *machine) {
+			m.held[SavingHistory] = true
+			n.run(9 * time.Second)
+			m.held[SavingHistory] = false
+		},
+		"with a long tail": func(n *network, m *machine) {
+			m.db.view.SetStepCost(time.Millisecond)
+			for i := range 200 {
+				m.submit(new(Session), Submission{ID: fmt.Sprint("b:", i+1), Body: cancelBody, StaleOK: true})
+			}
+			for head := m.db.head(); m.db.head() == head; n.run(beat) {
+				m.rebaser.builtAt = n.now // as after an earlier run of proposals, so that the view has to rest
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := founded(t, "a voter a\nserver camp ridge\n")
+			voter := n.hosts[0]
+			n.crash(n.machine("server"))
+			before := voter.db.head()
+			for n.submit(voter, "hq:1 book T-14"); voter.db.head() == before; {
+				n.run(beat)
+			}
+			committed := voter.db.head()
+			n.crash(voter)
+			n.start(voter)
+			if n.run(time.Second); voter.db.head() != before {
+				t.Fatalf("setup: its history has commit %d", voter.db.head())
+			}
+			observe := voter.observe
+			voter.observe = func(out Output) {
+				if observe(out); voter.start.ready && voter.report().Commit() < committed {
+					t.Fatalf("it serves commit %d, and had made commit %d", voter.report().Commit(), committed)
+				}
+			}
+			meanwhile(n, voter)
+			if n.run(20 * time.Second); !voter.start.ready {
+				t.Error("it serves no reads")
+			}
+		})
+	}
+}
+
+func TestAVoterThatIsLeftAloneAfterAStartAppliesWhatIsCommittedBeforeItServes(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, slow, third := n.roles()
+	slow.held[Applying], primary.withheld, third.withheld = true, []string{"commits"}, []string{"commits"} // it has only its own log
+	primary.accepts(batchOf("a", 2*shortCommitsMax), 0)
+	n.run(time.Second)
+	n.crash(slow)
+	n.start(slow)
+	n.run(2 * time.Second)
+	n.crash(primary)
+	n.crash(third)
+	if n.run(time.Minute); slow.voter.group.Unapplied() == 0 || slow.start.ready {
+		t.Fatalf("%d entries wait, and ready is %v", slow.voter.group.Unapplied(), slow.start.ready)
+	}
+	slow.held[Applying] = false
+	if n.run(time.Second); !slow.start.ready || slow.report().Commit() != primary.db.head() {
+		t.Errorf("it shows commit %d of %d, and ready is %v", slow.report().Commit(), primary.db.head(), slow.start.ready)
 	}
 }
 

@@ -64,6 +64,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A list hid a closed season](a-list-hid-a-closed-season.md)
 - [A lone voter took its own roster for news](a-lone-voter-took-its-own-roster-for-news.md)
 - [A lone voter committed by a time that it had reason to doubt](a-lone-voter-went-by-a-contradicted-clock.md)
+- [A voter began to serve reads before its own election](a-voter-served-before-its-own-election.md)
 - [A voter that started with a wrong date rejected a fallback for good](a-lone-voters-date-rejected-a-fallback.md)
 - [A lone voter's clock that was set back erased hours](a-lone-voters-slow-clock-backdated-a-release.md)
 - [A long wait failed behind a proxy](a-long-wait-failed-behind-a-proxy.md)
