@@ -34,6 +34,15 @@ A base leaves out the tree of first edits, which gains an entry with each of a t
 
 `CLIENT`s and lines are kept as 32-bit hashes with the author's name. Two of one row's entries collide about once in four billion pairs, and the crew is then told of a superseded amend.
 
+## A lost edit can supersede a later one
+
+A fault run (seed 4711, five voters) had one amend called superseded with no later change. Its session had amended under `CLIENT` A at epoch 1, and then under B, which got epoch 2 and whose answer was lost four times.
+The token so stayed at epoch 1, and the next amend under A got that. B's committed first, and superseded it. The crew's list of changes had the booking.
+
+That is the known limit of a lost answer under another `CLIENT`, in the other order of commits. The judge allowed the undoing but not the rejection. It now allows that only for an edit that was never answered, of the same session and another `CLIENT`. It also no longer lets a retry supersede a higher counter.
+
+An epoch that rose with every edit would give both amends epoch 2, so that the later one took effect in this order, though still not in the other. We have not built or measured that.
+
 ## Old fences
 
 An old write's stream and number act as its line and epoch, and an old fence becomes an entry for each stream that it named. We ignore the old effect that narrowed a fence. That errs toward superseding, which is told.
