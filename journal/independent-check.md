@@ -541,6 +541,7 @@ No seed was run twice. The machine had 32 cores and a load of 100 to 380. The vi
 | 510007 | `--short --trucks 1` | 688d9ff7 | 16,281 | none; 165 lies had a place, and were caught |
 | 510008 | `--duration 1m --flood 1000 --trucks 2 --offices 2 --camps 3 --laptops 1 --archives 1` | 688d9ff7 | 63,689 | **1 of "6, 36" (J)** |
 | 510009 | `--duration 1m --flood 2000 --trucks 2 --archives 1` | ae56f929, with J mended | 58,447 | none |
+| 510010 | `--short` | the same | 18,008 | none; 161 lies had a place, and were caught |
 
 - **J.** A returning camp got the result of its own `move` ahead of the log. That states the unit's row, but not its attributes, which a missing commit had changed. So the camp showed the new place with the old attributes, and called that `committed`. The simulation judged the attributes as a row of their own, and so could not object; it now takes a resource whole.
   Such a resource is now `tentative` until the log has come. To state the attributes with every move would have kept it final, but would have put them in the result of each tracker's report.
