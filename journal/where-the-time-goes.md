@@ -145,3 +145,7 @@ It also showed each voter spending a core on coding the missed commits, and a sl
 Voters keep only the last 200,000 requests, so the model doesn't know from where most searches measured, and tried every place to which a unit had been sent. A busy unit has thousands, and a write with three needs multiplied their results: one took 7 s and had 141,000 ways.
 We lost three reports and half an hour of 164 cores to that, because we had tried the check only on a fifth of the size. The model now widens its doubt in four steps, and stops at the first that explains the result. It then takes under four minutes.
 Two earlier mends did too little: stopping at the first place that explains a search, and trying the likely places first.
+
+## The requirements' own test
+
+Twenty camps return among 600 replicas as all writes stop, and the primary is killed. On one machine that took 225 s, with its processors full. Does it settle in 30 s with a core for two replicas?
