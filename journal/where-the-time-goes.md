@@ -1,13 +1,9 @@
 # Where the time goes when 58 camps return
 
-**Figure.** On the same 64 virtual machines, half of the camps settled in 35 s where df787f13 took 45, and nine in ten in 41 s where it took 61. **The last camp took 73 s, against 74, so the time to settle has not moved, and the target of 30 s is missed.**
-On other machines, with one slow voter, d416892f took 71 s. The links need about 23 s.
+**Figure.** At 34761590, 58 camps settled in **28.9, 51.2 and 33.8 s,** and the model found every answer right. So one run of three met the target of 30 s. Nine in ten camps took 25.6, 25.2 and 25.0 s, where the links need about 21.
+At d416892f it took 71 s, on other machines. [The last section](#after-the-second-round) has the present table, and the rest is as it was measured before that.
 
-**What stands in the way** is three things, each of which has decided a run:
-
-1. The primary commits 41,000 a second on these cores, where the target takes 55,000.
-2. Once an office is lost, every commit waits for [the slowest surviving voter](#a-slow-survivor), and that can halve the rate.
-3. The last camp is the one with the slowest two processors.
+**What stands in the way** is now mostly the slowest camp's processor. In both misses that was one machine, whose host withheld 40 to 47% of its two cores. The next camp took 27.0 and 28.2 s.
 
 ## The question for more machines
 
@@ -146,6 +142,55 @@ Voters keep only the last 200,000 requests, so the model doesn't know from where
 We lost three reports and half an hour of 164 cores to that, because we had tried the check only on a fifth of the size. The model now widens its doubt in four steps, and stops at the first that explains the result. It then takes under four minutes.
 Two earlier mends did too little: stopping at the first place that explains a search, and trying the likely places first.
 
-## The requirements' own test
+## After the second round
 
-Twenty camps return among 600 replicas as all writes stop, and the primary is killed. On one machine that took 225 s, with its processors full. Does it settle in 30 s with a core for two replicas?
+Since the runs above, [a voter acknowledges ahead of applying](a-slow-survivor.md), sites [leave a voter that lags](a-thousand-sites.md), the draft [guesses at whole batches](rounds-of-a-whole-batch.md), [applying takes half the time](applying-in-half-the-time.md), and [far commits are coded as patterns](what-a-return-costs-a-camp.md). Those entries say what each gains by itself.
+The method is the same. The three runs have the seeds 9321 to 9323, one set of machines, and no profiles. In each, the lost office had two voters, so commits needed all three survivors.
+
+Seconds until half of the camps, nine in ten, and the last had finished each phase:
+
+| 34761590 | first | second | third | the limit |
+|-|-|-|-|-|
+| Linked | 2.0, 2.1, 2.2 | 2.0, 2.1, 2.2 | 2.0, 2.1, 2.7 | 1.2 |
+| Has the million missed commits | 11, 13, 14 | 11, 13, 26 | 11, 13, 16 | 9 |
+| Its backlog has committed | 16, 23, 23 | 17, 22, 23 | 17, 20, 21 | 2.5, or 10 for the large camp |
+| Its crews have their last result | 21, 24, 27 | 20, 23, 25 | 20, 22, 24 | 0.3 more |
+| **Settled** | **23.6, 25.6, 28.9** | **23.9, 25.2, 51.2** | **23.0, 25.0, 33.8** | **20.6** |
+
+The limit is again the downlink's: 23.6 MB take 18.9 s, after 1.2 s for two round trips and 0.5 s for the lost office.
+
+| | first | second | third | target |
+|-|-|-|-|-|
+| A final result at an office, typical and p99 | 0.19, 1.2 s | 0.11, 1.2 s | 0.19, 2.8 s | 0.5 s |
+| p99 of acknowledgements; of reads, in returning camps | 103; 79 ms | 134; 129 ms | 133; 179 ms | 50 ms |
+| The slowest urgent booking that went ahead; that was queued | 15.9 s; none | 6.7; 21.6 s | 2.2 s; none | 3 s |
+| The first result | 3.7 s | 3.1 s | 2.4 s | 3 s |
+| The longest gap between commits | 0.65 s | 0.70 s | 0.69 s | |
+| Thousand commits a second: before the loss; in the next 4 s; in the 7 s after those | 85; 32; 68 | 84; 37; 63 | 104; 26; 63 | |
+| The surviving voters: cores computing, of 8 | 3.9, 3.6, 3.9 | 4.6, 3.7, 2.9 | 4.6, 3.4, 3.8 | |
+| Their disks were busy | 48 to 59% | 50 to 57% | 48 to 70% | |
+| The median camp: cores computing, of 2; its downlink was busy | 1.1; 76% | 1.1; 75% | 1.1; 75% | |
+| The last camp: cores computing; withheld by its host | 1.2; 0.5 | 0.9; 0.9 | 1.0; 0.8 | |
+
+- **The median camp's downlink is full until the 18th second** of the first run. It then has the whole log, and waits for the primary until the 23rd.
+- **The rate falls to a third for 4 s after the loss,** though the gap in commits is under a second. In the first run the slowest survivor won the election and handed over 2.4 s later. We have not traced the rest. It is worth 2 to 3 s.
+- **The last camp lacks processor time.** A camp's server and laptop together take about 28 processor-seconds, so one that gets a single core can't settle in 30 s. In the field the laptop has its own processor.
+- **The slow urgent bookings are not traced.** The large camp was not among the last, and sent its backlog only once.
+
+### Other returns
+
+Each is one run. The model judged only the last, and the others passed all other checks.
+
+| | commit | half, nine in ten, the last | target | what limited it |
+|-|-|-|-|-|
+| The same, halfway through that work, with profiles | fae7df37 | 27.5, 29.7, 30.9 s | 30 | The primary, after the loss. A camp's server and laptop took 7.5 and 5.0 µs a commit. |
+| `--mix bad-day` | fae7df37 | 48.2, 50.1, 54.9 s | 59 | The downlink: 55 MB need 45 s. The post had moved before the loss, so only a follower's office was lost. |
+| Two offices, with three voters and two | 34761590 | 29.0, 29.4, 35.6 s | 35 | The failover took 6.0 s, with the camps' consent. The last camp was the starved machine again. |
+| `leo`, at 50 ms and 50 Mbit/s | 34761590 | 21.2, 21.3, 24.5 s | 20 | The primary: the last backlog committed at 21.0 s. The p99 of reads in the camps was 2.0 s, and 12 were refused. |
+| The requirements' own test | c42f90e3 | 22.1, 27.2, 37.1 s | 30 | The camps' processors. |
+
+A slow primary now hands over by itself, so the benchmark asks who is the primary a second before the loss, and no longer at the start.
+
+**The requirements' own test** has twenty camps return among 600 replicas as all writes stop, and the primary falls silent after 5 s. One machine took 225 s for it, with its processors full. Our question was whether it settles in 30 s with a core for two replicas.
+Each of 35 camps had its 17 replicas on a machine of 8 cores. The backlogs had committed after 7.6 s, and a downlink needed 11 s. Every returning camp's cores were then full, with 6.4 processor-seconds a million commits at a laptop. Eighteen camps met the target, and two took 33.5 and 37.1 s. The promised 60 s held.
+A first attempt ended in its set-up, when a replica that was still running closed a connection on which the benchmark was setting its clock.
