@@ -500,4 +500,7 @@ The same command at 1d14214d had 16 cores of a busy machine. It committed nothin
 A voter had again been removed to be replaced, and the primary was killed before the successor had its vote. The two voters that were left both had to run, but each was killed about every 10 s, and took 3 to 8 s from its start to its first link. So they were hardly ever linked.
 The wait then fed itself. The load went on, each voter saved every write, and a start grew longer with them. With 1.5 million waiting, one voter alone took 6.6 s to read those before it listened, and 2 s more until it could link. The profile of that is flat: two scans of the store, unpacking, page faults and the collector.
 
-No rule is at fault, since a majority was seldom running. But **the time from a voter's start to its vote grows with its waiting writes,** and that is what turns a stall of seconds into one without end under this load.
+We first put the stall down to that. **The next run showed that slow starts are not its cause.** At b0c5348d, with 1,000 writes a second and seed 5412, commits stopped in the 21st second, again after a voter had been removed. A start then took under a second, and the two voters were once linked for 34 s on end without electing anybody.
+They were [waiting for the camps](one-record-for-a-voter.md), as two offices must once both have crashed, and the faults never left the camps alone for long enough. So three of the last four long runs have spent most of their time in that one state, and say little about any other.
+
+`torture` removes a voter before it starts the successor, which [the guide](../docs/operations.md) tells operators not to do. A long run should also replace voters in the guide's order. That changes the test's workload, so we have not done it in passing.
