@@ -265,6 +265,10 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 		t.Skip("waits for more than a minute")
 	}
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	// A laptop gives covers once a voter has saved its name, which that does as it tells the others.
+	for _, voter := range []string{"voter-1", "voter-2", "voter-3"} {
+		l.awaitCensus(voter, 5)
+	}
 	crew, office := l.user(campLaptop), l.user("voter-1")
 	const window = " 2040-08-03T14:00-18:00 "
 	office.expect("hold put ridge camp-1 2040-08-03T00:00+48h T-22 --wait", 0)
