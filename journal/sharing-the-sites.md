@@ -65,3 +65,8 @@ At first any site that was nearly up to date could be moved for evenness. In a r
 - A site that is the only one behind has nobody to be compared with. It leaves a voter that lags, but not one that only has a thin uplink.
 - Shares are even by voter. Two voters in one office take twice the uplink of an office with one.
 - Camps that are catching up are not evened out, since each would begin a new span at its new voter, which costs that up to a second of coding. So with capped uplinks, a voter that lags for a moment in a return of camps leaves its office's uplink unused.
+
+## A stalled voter cost other camps a round trip
+
+`TestStalledPeerCostsOthersNothing` failed after an unrelated change had moved its timing. A paused voter's camp came to a voter that had two, which then sent one of those away to even the shares. That camp's results were 0.55 s late for a moment, and six other seeds didn't show it.
+A voter now sends its latest comers away first, and keeps one site more than the mean. The first change alone was not enough, since it shed two sites of three.

@@ -222,8 +222,18 @@ func (s *Sharer) evenOut(now time.Duration, sites []Site, others []Colleague) {
 		excess = 1
 	} else if excess < max(unevenMin, mean/unevenShare) {
 		return
+	} else {
+		sites = latestComers(sites, excess-1) // one too many is not worth a change
 	}
 	s.refer(now, slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return site.current < currentFor }), excess, others)
+}
+
+// latestComers returns so many sites that can go, now or soon. A change delays a site's results by a round trip,
+// so when another voter stalls, that falls on the sites which have come from there and not on those that stayed.
+func latestComers(sites []Site, count int) []Site {
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return !site.Current || !site.Movable && site.current >= currentFor })
+	slices.SortStableFunc(sites, func(a, b Site) int { return cmp.Compare(a.current, b.current) })
+	return sites[:min(count, len(sites))]
 }
 
 // refer names for each of so many sites the voter that then has the fewest.
