@@ -197,3 +197,12 @@ A seed of 10 s passes its replicas 250,000 to 600,000 inputs. No function has mo
 Of 48 mixed seeds at 2e3cc854, the two with a bulk of writes took 107 s, and the other 46 about 200 s. The profile of those two is flat as well.
 
 To halve the cost we would have to judge fewer views or simulate less time. Fewer seeds would be the same thing, and more honest.
+
+## Two seeds at 4f23f612
+
+All seeds of the simulation's tests ran, on a busy machine, until we stopped them after 23 minutes. Two had failed by then, and both were faults of the product. Those seeds are their only tests.
+
+| seed | cause | mend |
+|-|-|-|
+| `--agency --owners --holds --plans --from 18` | A lost part's row has its booking in the place of a version. So a step about it that was passed over was called `changed`. | It goes by the part's own id. |
+| `--holds --thief --owners --seasons --from 10` | A revoked book left a notice, and another rejected write then took its id. Loading a base gave the notice that row's labels. | A notice from a base keeps its own. |

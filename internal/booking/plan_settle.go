@@ -104,7 +104,7 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 			if s := &req.Steps[i].Request; step.Cause == state.CauseNotChosen && s.keepsPast && s.IfVersion != "" {
 				row, known := r.Row(s.Booking)
 				if known && r.Standing(row.ID).Unfilled { // a lost part has its booking in the place of a version
-					row.Version = row.ID
+					row.Version, rs.merge.revised = row.ID, true
 				}
 				setIf(&step.Cause, state.CauseChanged, known && rs.changed(r, &row, s)) // or else an edit that names this step would pass its guard
 				setIf(&step.Cause, state.CauseForgotten, turnsOnForgotten(r, s))
