@@ -669,8 +669,10 @@ func (r *powerRig) settle() {
 				r.say("final", r.homes[0], f.id, at)
 			}
 		}
-		if founder := r.nodes[r.homes[0]]; want.AwaitsBackup && founder.Backup(r.ctx, io.Discard) == nil {
-			founder.ConfirmBackup()
+		for _, n := range r.nodes { // the laptop may follow any voter
+			if n.Status().AwaitsBackup && n.Backup(r.ctx, io.Discard) == nil {
+				n.ConfirmBackup()
+			}
 		}
 		agreed = want.Commit
 		for home, n := range r.nodes {
