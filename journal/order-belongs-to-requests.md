@@ -46,3 +46,5 @@ An epoch that rose with every edit would give both amends epoch 2, so that the l
 ## Old fences
 
 An old write's stream and number act as its line and epoch, and an old fence becomes an entry for each stream that it named. We ignore the old effect that narrowed a fence. That errs toward superseding, which is told.
+
+**The change of the judge and of the specification at 0d8714ce is taken back,** since it was looser in one case and had no second reader. The case stays among the known issues.

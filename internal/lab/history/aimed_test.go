@@ -182,21 +182,6 @@ var streamPlants = []plant{
 	}},
 }
 
-// losesAMove has the camp die before it answers a move.
-func losesAMove(s *script, by int, id string) {
-	call := s.now()
-	s.fault(Kill, "camp", "")
-	s.add(Event{Op: &Op{Client: by, Replica: "camp", Call: call, Kind: Submit, Writes: []client.Write{move(id, 1)}}})
-	s.fault(Start, "camp", "")
-}
-
-// supersedesAMove has client 1 make a move, which the log rejects in favour of one that was sent before.
-func supersedesAMove(s *script, earlier, id string) {
-	s.submit(1, "office", move(id, 2), tentative(id, Pending))
-	s.supersede(earlier, Applied)
-	s.reject(id, client.Superseded)
-}
-
 var changePlants = []plant{
 	{"an earlier amend undoes a later one", LastWord, "undoes second", func(s *script, wrong bool) {
 		bookA(s)
@@ -222,31 +207,6 @@ var changePlants = []plant{
 		s.submit(1, "office", move("second", 2), tentative("second", Pending))
 		s.supersede(either(wrong, "second", "first"), Applied)
 		s.reject(either(wrong, "first", "second"), client.Superseded)
-	}},
-	{"an earlier put under another CLIENT supersedes, though it was answered", LastWord, "no later change", func(s *script, wrong bool) {
-		if wrong {
-			s.submit(1, "camp", move("q:1", 1), tentative("q:1", Pending))
-		} else {
-			losesAMove(s, 1, "q:1")
-		}
-		supersedesAMove(s, "q:1", "p:2")
-	}},
-	{"a put whose answer was lost supersedes a later one of its CLIENT", LastWord, "no later change", func(s *script, wrong bool) {
-		lost := either(wrong, "q:1", "p:1")
-		losesAMove(s, 1, lost)
-		supersedesAMove(s, lost, "p:2")
-	}},
-	{"a put whose answer was lost supersedes another device's", LastWord, "no later change", func(s *script, wrong bool) {
-		losesAMove(s, either(wrong, 1, 2), "q:1")
-		supersedesAMove(s, "q:1", "p:2")
-	}},
-	{"a retry supersedes a higher counter", LastWord, "no later change", func(s *script, wrong bool) {
-		retried := either(wrong, "q:1", "p:1")
-		s.submit(1, "camp", move(retried, 1), tentative(retried, Pending))
-		s.submit(1, "office", move("p:2", 2), tentative("p:2", Pending))
-		s.submit(1, "office", move(retried, 1), tentative(retried, Pending))
-		s.supersede(retried, Applied)
-		s.reject("p:2", client.Superseded)
 	}},
 	{"an amend of another version takes effect", Rules, "meets version first", func(s *script, wrong bool) {
 		bookA(s)

@@ -11,16 +11,16 @@ import (
 // changes follows, along the log, each author's amends of a booking, puts and moves of a resource, and puts of a hold.
 type changes struct {
 	resets map[int][]time.Duration // by client
-	// Those that have taken effect so far, and of them the one that was begun last.
-	applied map[subject][]*body
-	newest  map[subject]*body
+	// Of those that have taken effect so far: the one that was begun last, and when the last copy of any was answered.
+	newest map[subject]*body
+	latest map[subject]time.Duration
 }
 
 // A subject is something that one author overwrites.
 type subject struct{ author, booking, resource, hold string }
 
 func newChanges() *changes {
-	return &changes{resets: map[int][]time.Duration{}, newest: map[subject]*body{}, applied: map[subject][]*body{}}
+	return &changes{resets: map[int][]time.Duration{}, newest: map[subject]*body{}, latest: map[subject]time.Duration{}}
 }
 
 func (ch *changes) learnReset(e *Event) {
@@ -32,18 +32,6 @@ func (ch *changes) learnReset(e *Event) {
 func (ch *changes) follows(later, earlier *body) bool {
 	return later.client == earlier.client && earlier.acks == earlier.copies && earlier.lastAnswer <= later.firstCall &&
 		!anyBetween(ch.resets[later.client], earlier.firstCall, later.lastAnswer)
-}
-
-// maySupersede reports whether spec/sessions.md lets a change that has taken effect be placed after b.
-func (applied *body) maySupersede(b *body) bool {
-	id, other := b.write.ID, applied.write.ID
-	if model.CountedBefore(other, id) {
-		return false
-	}
-	// A change that was never answered has a place that its session's token lacks. An edit that goes on
-	// under the token's CLIENT keeps the token's place, which is before that one.
-	lost := applied.acks == 0 && applied.client == b.client && model.IsCounted(id) && !model.CountedBefore(id, other)
-	return lost || applied.lastAnswer >= b.firstCall
 }
 
 // judgeChange takes the next result of the log, before the timeline does. It checks that no change undoes
@@ -72,7 +60,7 @@ func (c *checker) judgeChange(sent *Event, r *request, b *body, result Result) {
 			return
 		}
 		c.report.Met["superseded"]++
-		if !slices.ContainsFunc(ch.applied[of], func(a *body) bool { return a.maySupersede(b) }) {
+		if ch.latest[of] < b.firstCall {
 			c.fail(LastWord, sent, ids(r.id), "commit %d calls %s superseded, but no later change of %s had taken effect", r.commit, r.id, b.author)
 		}
 		return
@@ -85,7 +73,7 @@ func (c *checker) judgeChange(sent *Event, r *request, b *body, result Result) {
 	if newest == nil || b.firstCall > newest.firstCall {
 		ch.newest[of] = b
 	}
-	ch.applied[of] = append(ch.applied[of], b)
+	ch.latest[of] = max(ch.latest[of], b.lastAnswer)
 }
 
 // judgeVersion holds a write that names a version to the active booking that it meets in the log.

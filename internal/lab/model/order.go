@@ -80,12 +80,6 @@ func CountedBefore(first, second string) bool {
 	return ok && alike && a < b
 }
 
-// IsCounted reports whether an id has a counter.
-func IsCounted(id string) bool {
-	_, counted := counterOf(id, clientOf(id))
-	return counted
-}
-
 // madeBefore reports whether two writes are of one author, and the first is the earlier in its order.
 func (m *Model) madeBefore(first, second *client.Entry) bool {
 	return authorOf(first).Name == authorOf(second).Name && new(m.editOf(first)).precedes(new(m.editOf(second)))
