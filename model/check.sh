@@ -55,8 +55,8 @@ cases() {
 		fork     ASTRAY         3      2     2       1        -DPASSED_OVER
 		fork     VOUCHING       3      2     2       1        -DPASSED_OVER
 		fork     SECOND         3      2     2       1        -DPASSED_OVER
-		fork     OWN_LEAP       3      2     2       2        -DPASSED_OVER
-		fork     LEAPING        3      2     2       0        -DPASSED_OVER -DLEARNER=1
+		fork     OWN_JUMP       3      2     2       2        -DPASSED_OVER
+		fork     JUMPING        3      2     2       0        -DPASSED_OVER -DLEARNER=1
 		safe     NOTHING        3      -     -       2        -DREPLACING
 		fork     REFUSING       3      -     -       0        -DREPLACING
 		fork     SAVED_FIRST    3      -     -       1        -DREPLACING

@@ -1,9 +1,9 @@
 /*
- * The rules for logs that a restore has passed over: the leap and the dropping of a log in
+ * The rules for logs that a restore has passed over: the jump and the dropping of a log in
  * internal/commit/force.go, and lineage.go. README.md explains the abstractions; check.sh runs it.
  *
  * The voters have been restored to the founding entry. A log from before that may be at a learner, and may
- * come back to voter 0 with a snapshot. It has no leap, or one from a clock that was behind or ahead.
+ * come back to voter 0 with a snapshot. It has no jump, or one from a clock that was behind or ahead.
  *
  * Bounds:  VOTERS (three), TERMS (elections), ENTRIES, RESTARTS (snapshots that are put back count too)
  *          LEARNER (1: there is one)
@@ -11,13 +11,13 @@
  */
 
 #define NOTHING    0
-#define LEAPING    1 /* a restored voter leaps to an unused term before it votes */
+#define JUMPING    1 /* a restored voter jumps to an unused term before it votes */
 #define ASTRAY     2 /* a member takes nothing from a leader whose log contradicts its commits */
-#define LINEAGE    3 /* no floor is taken from a log that lacks a leap which a voter vouches for */
-#define VOUCHING   4 /* a voter stands by a committed leap even while it counts as restored */
+#define LINEAGE    3 /* no floor is taken from a log that lacks a jump which a voter vouches for */
+#define VOUCHING   4 /* a voter stands by a committed jump even while it counts as restored */
 #define YIELDING   5 /* a voter drops a log that doesn't fit a fresh marker's */
-#define OWN_LEAP   6 /* a candidate whose term is a leap beyond its log's leaps again */
-#define SECOND     7 /* after a leap nothing is applied until two entries of one term are committed */
+#define OWN_JUMP   6 /* a candidate whose term is a jump beyond its log's jumps again */
+#define SECOND     7 /* after a jump nothing is applied until two entries of one term are committed */
 
 #ifndef LEARNER
 #define LEARNER 0
@@ -33,9 +33,9 @@
 /* An entry is its term, and a flag if it is from before the restore. Entry 0 is the founding one. */
 #define PASSED   128
 #define TERM(e)  ((e) & (PASSED - 1))
-#define LEAP     8
+#define JUMP     8
 #define CLOCK    32
-#define UNLEAPT  3
+#define UNJUMPED  3
 #define BEHIND   16
 #define AHEAD    72
 
@@ -54,7 +54,7 @@ typedef Member {
 	byte acks;     /* of a leader: who has its whole log */
 	byte polled;   /* of a leader: who has not started since its last entry was made */
 	bool restored;
-	bool leapt
+	bool jumped
 }
 
 Member member[MEMBERS];
@@ -69,8 +69,8 @@ hidden int lacks, has, news;
 #define peer member[other]
 
 #define LAST(m)       (TERM(m.log[m.last]) * 8 + m.last)
-#define LEAPS(m, n)   (TERM(m.log[n]) - TERM(m.log[n - 1]) >= LEAP)
-#define MAY_ELECT(m)  (m.role != RECOVERING && (!m.restored || m.leapt || WITHOUT == LEAPING))
+#define JUMPS(m, n)   (TERM(m.log[n]) - TERM(m.log[n - 1]) >= JUMP)
+#define MAY_ELECT(m)  (m.role != RECOVERING && (!m.restored || m.jumped || WITHOUT == JUMPING))
 #define CONFIRMS      (peer.role == LEADER && peer.commit == peer.last && IN(peer.polled, self))
 #define FOLLOWS       (peer.role == LEADER && me.role == FOLLOWER && me.term == peer.term)
 
@@ -112,7 +112,7 @@ inline append() {
 
 inline choose(entries, final) {
 	if
-	:: passed == 0 -> passed = UNLEAPT
+	:: passed == 0 -> passed = UNJUMPED
 	:: passed == 0 -> passed = BEHIND
 	:: passed == 0 -> passed = AHEAD
 	:: else
@@ -130,11 +130,11 @@ inline passedOver(length, committed) {
 	start(top)
 }
 
-/* Sets lacks if one log lacks a leap that another has committed. */
+/* Sets lacks if one log lacks a jump that another has committed. */
 inline compare(whole, part) {
 	for (j : 1 .. member[part].commit) {
-		has = !LEAPS(member[part], j);
-		for (k : 1 .. member[whole].last) { has = has || LEAPS(member[whole], k) && TERM(member[whole].log[k]) == TERM(member[part].log[j]) }
+		has = !JUMPS(member[part], j);
+		for (k : 1 .. member[whole].last) { has = has || JUMPS(member[whole], k) && TERM(member[whole].log[k]) == TERM(member[part].log[j]) }
 		lacks = lacks || !has
 	}
 }
@@ -147,7 +147,7 @@ inline match() {
 
 inline doubt() {
 	has = false;
-	for (j : 1 .. me.commit) { has = has || LEAPS(me, j) && WITHOUT != VOUCHING }
+	for (j : 1 .. me.commit) { has = has || JUMPS(me, j) && WITHOUT != VOUCHING }
 	if
 	:: me.restored && !has || self >= VOTERS || CONFIRMS -> startOver()
 	:: else
@@ -160,10 +160,10 @@ inline take(from, to) {
 	noteFloor()
 }
 
-/* Sets news if a leap is committed, and no two entries of one term since. */
+/* Sets news if a jump is committed, and no two entries of one term since. */
 inline weigh() {
 	news = false;
-	for (i : 1 .. me.commit) { news = WITHOUT != SECOND && (LEAPS(me, i) || news && TERM(me.log[i]) != TERM(me.log[i - 1])) }
+	for (i : 1 .. me.commit) { news = WITHOUT != SECOND && (JUMPS(me, i) || news && TERM(me.log[i]) != TERM(me.log[i - 1])) }
 }
 
 /* What is not applied yet may be overruled. A passed-over entry counts at once, so that two entries are enough to show a fork. */
@@ -182,14 +182,14 @@ proctype alone(byte self) {
 	byte length, committed;
 end:
 	do
-	:: d_step { self < VOTERS && restarts < RESTARTS -> restarts++; me.leapt = false; start(me.term) }
+	:: d_step { self < VOTERS && restarts < RESTARTS -> restarts++; me.jumped = false; start(me.term) }
 	:: atomic { self == 0 && elections > 0 && restarts < RESTARTS ->
 		choose(length, committed);
 		if
 		:: me.restored = true
 		:: me.restored = false
 		fi;
-		d_step { restarts++; me.leapt = false; passedOver(length, committed); length = 0; committed = 0 }
+		d_step { restarts++; me.jumped = false; passedOver(length, committed); length = 0; committed = 0 }
 	}
 	:: d_step { me.role == RECOVERING -> /* it has heard every voter */
 		top = me.term;
@@ -210,9 +210,9 @@ end:
 		:: else -> top = top + (me.restored && self < VOTERS); become(FOLLOWER, top); me.floor = LAST(member[latest]); noteFloor()
 		fi
 	}
-	:: d_step { self < VOTERS && me.role == FOLLOWER && me.restored && !me.leapt && WITHOUT != LEAPING ->
-		me.leapt = true;
-		top = (me.term < AHEAD -> MAX(me.term, CLOCK) : MAX(me.term, AHEAD + 2 * LEAP)); /* it may make do with another's leap */
+	:: d_step { self < VOTERS && me.role == FOLLOWER && me.restored && !me.jumped && WITHOUT != JUMPING ->
+		me.jumped = true;
+		top = (me.term < AHEAD -> MAX(me.term, CLOCK) : MAX(me.term, AHEAD + 2 * JUMP)); /* it may make do with another's jump */
 		become(FOLLOWER, top)
 	}
 	:: d_step { me.role == LEADER && me.commit == me.last && me.last < ENTRIES -> append() }
@@ -221,7 +221,7 @@ end:
 		weigh();
 		if
 		:: news
-		:: else -> me.saved = me.commit; me.restored = false; me.leapt = false
+		:: else -> me.saved = me.commit; me.restored = false; me.jumped = false
 		fi
 	}
 	od
@@ -234,7 +234,7 @@ end:
 	:: d_step { self < VOTERS && other < VOTERS && me.role == FOLLOWER && elections < TERMS && me.last < ENTRIES && me.floor == 0 &&
 		MAY_ELECT(me) && MAY_ELECT(peer) && peer.term <= me.term && LAST(me) >= MAX(LAST(peer), peer.floor) ->
 		elections++;
-		top = me.term + 1 + (me.term - TERM(me.log[me.last]) >= LEAP && WITHOUT != OWN_LEAP -> LEAP : 0);
+		top = me.term + 1 + (me.term - TERM(me.log[me.last]) >= JUMP && WITHOUT != OWN_JUMP -> JUMP : 0);
 		become(LEADER, top);
 		append();
 		peer.role = FOLLOWER;

@@ -54,7 +54,7 @@ const (
 func NewIntake(log *bayou.Log) *Intake { return &Intake{log: log, promises: map[[8]byte]*promise{}} }
 
 // Answer says which of the offered writes have come or are coming from others, and counts on the sender for the rest.
-func (in *Intake) Answer(sender [8]byte, offer wire.Offer, kind Kind, now time.Duration) wire.Want {
+func (in *Intake) Answer(sender [8]byte, offer wire.Offer, kind Kind, now time.Duration) wire.RangeRequest {
 	coming := map[bayou.Stream][]wire.Span{}
 	for _, span := range offer.Spans {
 		coming[span.Stream] = nil
@@ -86,7 +86,7 @@ func (in *Intake) Answer(sender [8]byte, offer wire.Offer, kind Kind, now time.D
 		again[span.Last()] = true
 	}
 	own.spans = slices.DeleteFunc(own.spans, func(span wire.Span) bool { return in.holds(span.Last()) || again[span.Last()] })
-	want := wire.Want{Path: offer.Path, Range: offer.Range, Skip: make([]uint64, len(offer.Spans))}
+	want := wire.RangeRequest{Path: offer.Path, Range: offer.Range, Skip: make([]uint64, len(offer.Spans))}
 	for i, span := range offer.Spans {
 		if want.Skip[i] = covered(span, coming[span.Stream]); want.Skip[i] < span.Count && len(own.spans) < promisedSpansMax {
 			own.spans = append(own.spans, wire.Span{Stream: span.Stream, First: span.First + want.Skip[i], Count: span.Count - want.Skip[i]})
@@ -208,8 +208,8 @@ func (s *Session) HearOffer(offer wire.Offer) error {
 	return nil
 }
 
-// SendWant answers an Offer, and adds what has arrived here since the last answer.
-func (s *Session) SendWant(want wire.Want) {
+// SendRangeRequest answers an Offer, and adds what has arrived here since the last answer.
+func (s *Session) SendRangeRequest(want wire.RangeRequest) {
 	news := bayou.Vector{}
 	for stream, a := range s.awaited {
 		held := s.log.Held(stream)

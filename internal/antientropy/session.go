@@ -107,7 +107,7 @@ func (s *Session) HearHave(have wire.Have) error {
 	return nil
 }
 
-// repeatsMax tells a backlog that is sent again from a stray copy, where papers have kept a message short.
+// repeatsMax tells a backlog that is sent again from a stray copy, where credentials have kept a message short.
 const repeatsMax = 128
 
 // HearWrites adds the peer's writes to the log, and returns those that were new, also beside an

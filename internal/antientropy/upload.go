@@ -284,8 +284,8 @@ func namesIn(v bayou.Vector) (names wire.Names) {
 	return names
 }
 
-// HearWant takes the answer to an Offer. One that was meant for an earlier link can only cost time.
-func (s *Session) HearWant(m wire.Want, now time.Duration) {
+// HearRangeRequest takes the answer to an Offer. One that was meant for an earlier link can only cost time.
+func (s *Session) HearRangeRequest(m wire.RangeRequest, now time.Duration) {
 	u := &s.upload
 	s.offered, s.writesAt = 0, 0
 	s.noteHeld(m.Held)

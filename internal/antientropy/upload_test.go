@@ -15,7 +15,7 @@ func sharingSide(t *testing.T) *side {
 	s.accept(2048)
 	s.expect("alone", "Offer Writes(1-2048)")
 	s.accept(3 * 2048)
-	s.HearWant(wire.Want{Skip: []uint64{1}}, s.now)
+	s.HearRangeRequest(wire.RangeRequest{Skip: []uint64{1}}, s.now)
 	s.expect("in company", "Offer Offer Offer")
 	return s
 }
@@ -29,15 +29,15 @@ func TestAnUplinkDoesNotStandIdleForLateAnswers(t *testing.T) {
 func TestRangesThatWentEarlyAreNotRepeatedWithTheOneThatHeldThemUp(t *testing.T) {
 	for _, arrived := range []bool{true, false} {
 		s, patience := sharingSide(t), Far.Pace().patience
-		s.HearWant(wire.Want{Range: 2, Skip: []uint64{0}}, s.now)
-		s.HearWant(wire.Want{Range: 3, Skip: []uint64{0}}, s.now)
+		s.HearRangeRequest(wire.RangeRequest{Range: 2, Skip: []uint64{0}}, s.now)
+		s.HearRangeRequest(wire.RangeRequest{Range: 3, Skip: []uint64{0}}, s.now)
 		s.expect("out of turn", "After Writes(4097-6144) After Writes(6145-8192)")
 		s.now += patience
 		s.expect("once its patience is up", "Status Offer Writes(2049-4096)")
 		want := "Status Offer Writes(4097-6144) Writes(6145-8192)"
 		if arrived {
 			want = "Status"
-			s.HearWant(wire.Want{Held: []bayou.Name{s.log.Own()}}, s.now)
+			s.HearRangeRequest(wire.RangeRequest{Held: []bayou.Name{s.log.Own()}}, s.now)
 		}
 		s.now += patience / 2
 		s.expect("later", want)

@@ -99,7 +99,7 @@ const (
 )
 
 func (t *tail) packWrites(run []*held) {
-	var papers []*Papers
+	var credentials []*Credentials
 	b, start := state.BeginText(t.buffer[:0])
 	for _, h := range run {
 		b = state.AppendText(b, h.young.ID)
@@ -115,19 +115,19 @@ func (t *tail) packWrites(run []*held) {
 		} else {
 			b = append(b, withinRun)
 		}
-		if !slices.Contains(papers, w.Proof.Papers) {
-			papers = append(papers, w.Proof.Papers)
+		if !slices.Contains(credentials, w.Proof.Credentials) {
+			credentials = append(credentials, w.Proof.Credentials)
 		}
-		b = append(state.AppendText(b, string(w.Proof.Before[:])), byte(slices.Index(papers, w.Proof.Papers)))
+		b = append(state.AppendText(b, string(w.Proof.Before[:])), byte(slices.Index(credentials, w.Proof.Credentials)))
 	}
 	first, count, read := run[0].Name, len(run), t.put(&t.scratch, b)
-	p := &writePage{page[Write]{unpack: func() []Write { return unpackWrites(read(), first, count, papers) }}, first.Seq}
+	p := &writePage{page[Write]{unpack: func() []Write { return unpackWrites(read(), first, count, credentials) }}, first.Seq}
 	for _, h := range run {
 		h.young, h.page = nil, p
 	}
 }
 
-func unpackWrites(data string, first Name, count int, papers []*Papers) []Write {
+func unpackWrites(data string, first Name, count int, credentials []*Credentials) []Write {
 	in, writes, proofs := state.ReadRow(data), make([]Write, count), make([]Proof, count)
 	ids := state.ReadRow(strings.Clone(in.Text())) // an overlay keeps some, and must not keep the rest with them
 	for i := range writes {
@@ -138,7 +138,7 @@ func unpackWrites(data string, first Name, count int, papers []*Papers) []Write 
 		}
 		if kind != withoutProof {
 			copy(p.Before[:], in.Text())
-			p.Papers, writes[i].Proof = papers[in.Byte()], p
+			p.Credentials, writes[i].Proof = credentials[in.Byte()], p
 		}
 	}
 	return writes

@@ -19,13 +19,13 @@ func TestAPagedTailReadsBackAsItWas(t *testing.T) {
 			return func() string { reads++; return kept }
 		}
 	}})
-	papers := []*bayou.Papers{bayou.NewPapers(3, "ana"), bayou.NewPapers(3, "bo")}
+	credentials := []*bayou.Credentials{bayou.NewCredentials(3, "ana"), bayou.NewCredentials(3, "bo")}
 	var writes []*bayou.Write
 	for i := range 12_000 {
 		r := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: fmt.Sprint("b:", i)}
 		w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(3 + i%2), Seq: uint64(1 + i/2)}, Stamp: bayou.Stamp(i), ID: fmt.Sprint("w:", i), Body: r.Encode()}
 		if i%2 == 0 {
-			w.Proof = &bayou.Proof{Before: bayou.Digest{31: byte(i)}, Signature: bayou.Signature{63: byte(i % 3)}, Papers: papers[i/2%2]}
+			w.Proof = &bayou.Proof{Before: bayou.Digest{31: byte(i)}, Signature: bayou.Signature{63: byte(i % 3)}, Credentials: credentials[i/2%2]}
 		}
 		writes = append(writes, w)
 	}

@@ -230,7 +230,7 @@ func (l *Log) SetAside(n Name) *Write {
 
 // SetAsideBytes estimates the memory that such writes take.
 func (l *Log) SetAsideBytes() (n int) {
-	const perWrite, perStream = 256, 2 << 10 // a proof, and papers
+	const perWrite, perStream = 256, 2 << 10 // a proof, and credentials
 	for _, s := range l.parked.streams {
 		if s.setAside() {
 			n += perStream

@@ -11,73 +11,73 @@ import (
 // A run is consecutive writes of one stream under one signature. They share a stamp, so no
 // other write comes between them in the tentative order.
 type Proof struct {
-	Before    Digest    // the hash chain over the stream, up to this write
-	Signature Signature // of the chain after this write; zero unless it ends a run
-	Papers    *Papers
-	Checked   bool // the signature is known to be sound, and not only covered by a later one; this is not stored
-	Spare     bool // a voter has kept it, and could vouch for the write without it; this is not stored either
+	Before      Digest    // the hash chain over the stream, up to this write
+	Signature   Signature // of the chain after this write; zero unless it ends a run
+	Credentials *Credentials
+	Checked     bool // the signature is known to be sound, and not only covered by a later one; this is not stored
+	Spare       bool // a voter has kept it, and could vouch for the write without it; this is not stored either
 }
 
-// Hearsay returns what stands for a proof at a voter that has a write only on other voters' word.
-// It has no chain and no signature, and the papers name those voters.
-func Hearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: hearsay} }
+// Secondhand returns what stands for a proof at a voter that has a write only on other voters' word.
+// It has no chain and no signature, and the credentials name those voters.
+func Secondhand(p *Credentials) *Proof { return &Proof{Credentials: p, Signature: secondhand} }
 
-// Warranted stands for a proof at a voter whose own client has made the write. The papers are those of an origin.
-func Warranted(p *Papers) *Proof { return &Proof{Papers: p, Signature: warranted} }
+// Warranted stands for a proof at a voter whose own client has made the write. The credentials are those of an origin.
+func Warranted(p *Credentials) *Proof { return &Proof{Credentials: p, Signature: warranted} }
 
-// No key has made these. A folder of format 6 may have oldHearsay in the place of hearsay.
-var hearsay, oldHearsay, warranted = Signature{0: 'h'}, Signature{0: 'l'}, Signature{0: 'w'}
+// No key has made these. A folder of format 6 may have oldSecondhand in the place of secondhand.
+var secondhand, oldSecondhand, warranted = Signature{0: 'h'}, Signature{0: 'l'}, Signature{0: 'w'}
 
-// HasOnlyPapers reports whether a voter has yet to sign the write under the papers of its proof.
-func (w *Write) HasOnlyPapers() bool {
-	return w.IsHearsay() || w.Proof != nil && w.Proof.Signature == warranted
+// HasOnlyCredentials reports whether a voter has yet to sign the write under the credentials of its proof.
+func (w *Write) HasOnlyCredentials() bool {
+	return w.IsSecondhand() || w.Proof != nil && w.Proof.Signature == warranted
 }
 
-// IsHearsay reports whether the write has a proof from Hearsay.
-func (w *Write) IsHearsay() bool {
-	return w.Proof != nil && (w.Proof.Signature == hearsay || w.Proof.Signature == oldHearsay)
+// IsSecondhand reports whether the write has a proof from Secondhand.
+func (w *Write) IsSecondhand() bool {
+	return w.Proof != nil && (w.Proof.Signature == secondhand || w.Proof.Signature == oldSecondhand)
 }
 
 // A Signature is one of Ed25519.
 type Signature [64]byte
 
-// Papers say whose key signs a stream, and for which author. They are immutable.
-type Papers struct {
-	ID   PapersID
+// Credentials say whose key signs a stream, and for which author. They are immutable.
+type Credentials struct {
+	ID   CredentialsID
 	Text string
 }
 
-// A PapersID tells the papers of a stream apart.
-type PapersID struct {
+// A CredentialsID tells the credentials of a stream apart.
+type CredentialsID struct {
 	Stream Stream
 	Hash   uint64 // of the text
 }
 
-// NewPapers names a text.
-func NewPapers(s Stream, text string) *Papers {
+// NewCredentials names a text.
+func NewCredentials(s Stream, text string) *Credentials {
 	sum := sha256.Sum256([]byte(text))
-	return &Papers{ID: PapersID{s, binary.BigEndian.Uint64(sum[:])}, Text: text}
+	return &Credentials{ID: CredentialsID{s, binary.BigEndian.Uint64(sum[:])}, Text: text}
 }
 
-// Shown is the papers that the other end of a link remembers. Its zero value has none.
+// Shown is the credentials that the other end of a link remembers. Its zero value has none.
 type Shown struct {
-	ids   map[PapersID]bool
+	ids   map[CredentialsID]bool
 	bytes int
 }
 
-// ShownBytesMax bounds what both ends remember, by Size. It is some 35,000 sets of papers.
+// ShownBytesMax bounds what both ends remember, by Size. It is some 35,000 sets of credentials.
 const ShownBytesMax = 32 << 20
 
-// Size is about the memory that papers take.
-func (p *Papers) Size() int { return max(len(p.Text), 512) }
+// Size is about the memory that credentials take.
+func (p *Credentials) Size() int { return max(len(p.Text), 512) }
 
-// Show takes note of papers, and reports whether they are new.
-func (s *Shown) Show(p *Papers) bool {
+// Show takes note of credentials, and reports whether they are new.
+func (s *Shown) Show(p *Credentials) bool {
 	if s.ids[p.ID] {
 		return false
 	}
 	if s.ids == nil {
-		s.ids = map[PapersID]bool{}
+		s.ids = map[CredentialsID]bool{}
 	}
 	s.ids[p.ID], s.bytes = true, s.bytes+p.Size()
 	return true
@@ -132,9 +132,9 @@ func (r *Run) Takes(w *Write) bool {
 // A Quota is the room left in a message. A run that has begun may overdraw it, but only as
 // far as an honest one could: pieces of a thief's twin streams can make one with no end.
 type Quota struct {
-	Writes int
-	Bytes  int // by Weight
-	Papers int // the bytes that each set takes which is new to the peer
+	Writes      int
+	Bytes       int // by Weight
+	Credentials int // the bytes that each set takes which is new to the peer
 
 	begun bool
 	open  Run

@@ -99,7 +99,7 @@ func (t *tail) fit(h *held) *held {
 	last := t.last(h.Stream)
 	if last == nil || last.Stamp <= h.Stamp {
 		return h
-	} else if w := h.write(); w.HasOnlyPapers() {
+	} else if w := h.write(); w.HasOnlyCredentials() {
 		return t.hold(&Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body, Proof: w.Proof})
 	} else if w.Proof == nil || w.Proof.Spare {
 		return t.hold(&Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body})

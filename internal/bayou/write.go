@@ -44,7 +44,7 @@ type Write struct {
 	Stamp Stamp
 	ID    string // chosen by the client; several writes may be copies of one request
 	Body  string // only the Rules can read it
-	Proof *Proof // at a voter, whose word is enough, nil or only papers
+	Proof *Proof // at a voter, whose word is enough, nil or only credentials
 }
 
 // Compare gives the tentative order. It never depends on arrival, so replicas that

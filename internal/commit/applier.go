@@ -35,7 +35,7 @@ func (a *applier) rewind() { a.applied, a.appliable, a.wanted = a.log.Base(), 0,
 func (a *applier) lags() bool { return a.hasNext() && a.wanted <= a.host.Commit() }
 
 func (a *applier) hasNext() bool {
-	return a.applied.Index < a.appliable && !a.log.LeapIsNews(a.log.Hard().GetCommit())
+	return a.applied.Index < a.appliable && !a.log.JumpIsNews(a.log.Hard().GetCommit())
 }
 
 // overlapping yields the proposals that have yet to be applied and overlap some commits, each with its first CSN.

@@ -131,13 +131,13 @@ type voter struct {
 	record       Record       // for the next start; its host keeps each change at once
 	lastRecord   Record       // as the group last had it
 
-	kept     Roster // apart from the disk
-	disk     disk   // durable
-	cache    disk   // as last written
-	mark     store.Mark
-	syncing  *disk
-	syncMark store.Mark
-	syncAt   time.Duration
+	kept        Roster // apart from the disk
+	disk        disk   // durable
+	cache       disk   // as last written
+	point       store.SyncPoint
+	syncing     *disk
+	syncingUpTo store.SyncPoint
+	syncAt      time.Duration
 }
 
 func newCluster(t testing.TB, size int, seed uint64) *cluster {
@@ -239,7 +239,7 @@ func (v *voter) start() {
 	if v.gone {
 		return
 	}
-	v.cache, v.mark, v.syncMark, v.syncing = v.disk, 0, 0, nil
+	v.cache, v.point, v.syncingUpTo, v.syncing = v.disk, 0, 0, nil
 	v.cache.history = slices.Clone(v.disk.history)
 	group, err := New(v.config(), v.disk.group, v, v.now)
 	if err != nil {
@@ -315,13 +315,13 @@ func (v *voter) Send(to Voter, msg []byte) {
 	}
 }
 
-func (v *voter) Save(c store.GroupChange) store.Mark {
+func (v *voter) Save(c store.GroupChange) store.SyncPoint {
 	if v.unbroken && c.Snapshot != nil && v.group != nil && v.group.log.Base().Index == 1 && c.From == 0 {
 		v.t.Fatalf("%s drops its log at %v", v.name, v.now)
 	}
 	v.cache.change(c)
-	v.mark++
-	return v.mark
+	v.point++
+	return v.point
 }
 
 func (v *voter) Commit() bayou.CSN { return bayou.CSN(len(v.cache.history)) }
@@ -505,10 +505,10 @@ func (v *voter) receive(peer *voter) {
 func (v *voter) sync() {
 	if v.syncing != nil && v.now >= v.syncAt && !v.diskFrozen {
 		v.disk, v.syncing, v.kept = *v.syncing, nil, v.group.Roster()
-		v.group.Saved(v.syncMark)
+		v.group.Saved(v.syncingUpTo)
 	}
-	if v.syncing == nil && v.mark > v.syncMark {
-		v.syncing, v.syncMark, v.syncAt = new(v.cache), v.mark, v.now+v.diskDelay+v.upTo(v.syncTime)
+	if v.syncing == nil && v.point > v.syncingUpTo {
+		v.syncing, v.syncingUpTo, v.syncAt = new(v.cache), v.point, v.now+v.diskDelay+v.upTo(v.syncTime)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // given up. The voter that was asked directs the others, in two stages:
 //
 //  1. They fetch every commit that a replica in reach has, and list the sites that they know.
-//  2. They go by a provisional roster, in which only they count. Under that they poll each other, leap to
+//  2. They go by a provisional roster, in which only they count. Under that they poll each other, jump to
 //     an unused term (lineage.go) and elect a leader, whose first act is to log a roster like it.
 //
 // The provisional roster is only in memory, and no host hears of it. So a force that ends before the
@@ -77,8 +77,8 @@ type order struct {
 // A force is this voter's part in one.
 type force struct {
 	order
-	until time.Duration
-	leapt bool // under the provisional roster
+	until  time.Duration
+	jumped bool // under the provisional roster
 }
 
 func (g *Group) forcing() bool { return g.clock.now < g.force.until }
@@ -98,7 +98,7 @@ func (g *Group) obey(o order) {
 		g.dropProvisional()
 	}
 	if r := o.Roster; r != nil && r.Epoch > g.roster.Epoch && r.Check() == nil && r.Counts(g.self) && o.Commit == g.host.Commit() {
-		f.leapt = false
+		f.jumped = false
 		g.assume(*r)
 		g.recovery.forgetPoll()
 	}
@@ -122,9 +122,9 @@ func (g *Group) tickForce() {
 		g.force.until = g.clock.now + declarationLasts
 	case !g.forcing():
 		g.dropProvisional()
-	case !g.force.leapt && !g.recovering() && !slices.ContainsFunc(g.roster.Present(), lags):
-		g.force.leapt = true
-		g.leap()
+	case !g.force.jumped && !g.recovering() && !slices.ContainsFunc(g.roster.Present(), lags):
+		g.force.jumped = true
+		g.jump()
 	}
 }
 

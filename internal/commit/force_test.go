@@ -127,7 +127,7 @@ func TestOfficeThatKnowsItIsAbsentCanBeForced(t *testing.T) {
 func TestForceThatIsBrokenOffLeavesNoTrace(t *testing.T) {
 	long.Only(t)
 	for stage, reached := range map[string]func(*Group) bool{
-		"fetching": (*Group).Salvaging, "polling": func(g *Group) bool { return g.provisional() }, "electing": func(g *Group) bool { return g.force.leapt },
+		"fetching": (*Group).Salvaging, "polling": func(g *Group) bool { return g.provisional() }, "electing": func(g *Group) bool { return g.force.jumped },
 	} {
 		for _, crash := range []bool{false, true} {
 			t.Run(fmt.Sprint(stage, "/crash=", crash), func(t *testing.T) {

@@ -170,7 +170,7 @@ func TestApplyErrorStopsGroup(t *testing.T) {
 	c.await("a primary", v.group.CanPropose)
 	v.group.host = refusingHost{v}
 	v.propose(1)
-	v.group.Saved(v.mark)
+	v.group.Saved(v.point)
 	if g := v.group; !errors.Is(g.Err(), errFork) || g.CanPropose() || g.Current() || g.Explain() == "" {
 		t.Errorf("error %v, explanation %q", g.Err(), g.Explain())
 	}

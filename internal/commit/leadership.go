@@ -91,7 +91,7 @@ func (l *leadership) notePoll(from uint64, p poll) bool {
 		m.confirmed = false // the confirmation may have been lost
 		return false
 	}
-	return !l.handingOver() && (l.log.Hard().GetCommit() >= l.termStart || l.term < raftlog.LeapMin) // see LeapIsNews
+	return !l.handingOver() && (l.log.Hard().GetCommit() >= l.termStart || l.term < raftlog.JumpMin) // see JumpIsNews
 }
 
 func (l *leadership) noteMarker(from uint64, p poll, index uint64) {

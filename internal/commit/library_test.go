@@ -20,8 +20,8 @@ import (
 // A bareNode is the library with the group's settings and storage, and none of its rules.
 type bareNode struct {
 	*Group
-	sent, toApply []*pb.Message
-	tellerWaits   bool
+	sent, toApply     []*pb.Message
+	virtualVoterWaits bool
 }
 
 var bareVoters = []Voter{{Name: "a", Key: trust.KeyIDOf([]byte("a"))}, {Name: "b", Key: trust.KeyIDOf([]byte("b"))}}
@@ -35,7 +35,7 @@ func newBareNode(self Voter, r Roster) *bareNode {
 	return n
 }
 
-// bareLeader has a teller that agrees at once.
+// bareLeader has a virtual voter that agrees at once.
 func bareLeader() *bareNode {
 	n := newBareNode(bareVoters[0], quorum.FirstRoster(bareVoters[0]))
 	must(n.raft.Campaign())
@@ -52,10 +52,10 @@ func (n *bareNode) work() {
 				n.log.Write(m)
 			case raft.LocalApplyThread:
 				n.toApply = append(n.toApply, m)
-			case teller:
+			case virtualVoter:
 				answer := map[pb.MessageType]pb.MessageType{pb.MsgPreVote: pb.MsgPreVoteResp, pb.MsgVote: pb.MsgVoteResp, pb.MsgApp: pb.MsgAppResp}
-				if !n.tellerWaits {
-					n.raft.stepTeller(answer[m.GetType()], m.GetTerm(), m.GetIndex()+uint64(len(m.GetEntries())))
+				if !n.virtualVoterWaits {
+					n.raft.stepVirtualVoter(answer[m.GetType()], m.GetTerm(), m.GetIndex()+uint64(len(m.GetEntries())))
 				}
 			default:
 				n.sent = append(n.sent, m)
@@ -97,13 +97,13 @@ func TestLibraryCountsByChangesThatNoEntryHas(t *testing.T) {
 	}
 	n.roster = n.roster.Admitting(other)
 	if n.raft.configure(); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
-		t.Error("a member counts beside the teller, or is sent nothing")
+		t.Error("a member counts beside the virtual voter, or is sent nothing")
 	}
-	n.tellerWaits = true
+	n.virtualVoterWaits = true
 	committed := commits()
 	must(n.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(other.ID()), Term: n.log.Hard().Term, Index: new(n.log.Last().Index)}))
 	if n.work(); committed || n.log.Hard().GetCommit() == n.log.Last().Index || n.raft.matches().of(other.ID()) != n.log.Last().Index {
-		t.Error("members commit without the teller, or a learner's match is not kept")
+		t.Error("members commit without the virtual voter, or a learner's match is not kept")
 	}
 	n.roster = n.roster.Removing(other)
 	if n.raft.configure(); len(n.raft.Status().Progress) != 2 {
@@ -127,7 +127,7 @@ func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) 
 	must(err)
 	snapshot.Metadata.Index, snapshot.Metadata.ConfState = new(uint64(9)), n.log.confState()
 	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.ID()), To: new(to.ID()), Term: new(uint64(2)), Snapshot: snapshot}))
-	if n.work(); n.log.Base().Index != 9 || !slices.Equal(n.voters(), []uint64{to.ID(), teller}) {
+	if n.work(); n.log.Base().Index != 9 || !slices.Equal(n.voters(), []uint64{to.ID(), virtualVoter}) {
 		t.Errorf("the log starts at %d, with the voters %v", n.log.Base().Index, n.voters())
 	}
 }
@@ -162,11 +162,11 @@ func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied
 func TestLibraryTakesAHigherTermFromAResponseInItsOwnName(t *testing.T) {
 	for _, n := range []*bareNode{bareLeader(), newBareNode(bareVoters[1], quorum.FirstRoster(bareVoters...))} {
 		last := n.log.Last()
-		for _, term := range []uint64{3 * raftlog.LeapMin, raftlog.LeapMin} {
+		for _, term := range []uint64{3 * raftlog.JumpMin, raftlog.JumpMin} {
 			n.raft.enterTerm(term)
 			n.work()
 			status := n.raft.BasicStatus()
-			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.Hard().GetTerm() != 3*raftlog.LeapMin || n.log.Hard().GetVote() != raft.None {
+			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.Hard().GetTerm() != 3*raftlog.JumpMin || n.log.Hard().GetVote() != raft.None {
 				t.Errorf("after term %d it is %v under %x, and has saved %v", term, status.RaftState, status.Lead, n.log.Hard())
 			}
 		}

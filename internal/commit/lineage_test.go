@@ -106,7 +106,7 @@ func TestPassedOverSnapshotOfThePrimaryUndoesNoCommitThatOnlyItKnewToBeFinal(t *
 }
 
 // They lose power in the first moment that one of them no longer counts as restored.
-func TestVoterCountsAsRestoredUntilItsDiskVouchesForTheLeap(t *testing.T) {
+func TestVoterCountsAsRestoredUntilItsDiskVouchesForTheJump(t *testing.T) {
 	c, _ := restoredTwice(t, 3, 1, 0, 0)
 	c.proposing, c.syncTime = false, 100*time.Millisecond
 	var first *voter
@@ -133,14 +133,14 @@ func TestPassedOverSnapshotYieldsToAPrimary(t *testing.T) {
 			old.record.Restored = noticed
 			old.start()
 			c.runBesideAPassedOverLog(2 * reconnectTime)
-			if primary, _ = c.settle(); primary.group.term >= term+raftlog.LeapMin {
+			if primary, _ = c.settle(); primary.group.term >= term+raftlog.JumpMin {
 				t.Errorf("the term goes from %d to %d", term, primary.group.term)
 			}
 		}
 	}
 }
 
-// The voter that was cut off has the earlier leap alone, and the others know of that only from snapshots.
+// The voter that was cut off has the earlier jump alone, and the others know of that only from snapshots.
 func TestLineageComesWithASnapshot(t *testing.T) {
 	manyRuns(t)
 	c := newCluster(t, 3, 1)
@@ -161,7 +161,7 @@ func TestLineageComesWithASnapshot(t *testing.T) {
 	}
 	behind.putBack(first)
 	c.heal()
-	if got := refilled.group.log.LineageUpTo(0); len(got.Leaps) != 2 || got.Since != 1 {
+	if got := refilled.group.log.LineageUpTo(0); len(got.Jumps) != 2 || got.Since != 1 {
 		t.Errorf("the refilled voter has the lineage %+v", got)
 	}
 	c.settle()
@@ -169,12 +169,12 @@ func TestLineageComesWithASnapshot(t *testing.T) {
 
 func TestLongestLineageFitsAnAnswer(t *testing.T) {
 	var l raftlog.Lineage
-	for term := uint64(raftlog.CounterMax - 2*raftlog.LeapsMax*raftlog.LeapMin); term < raftlog.CounterMax; term += raftlog.LeapMin {
-		l = l.Extended(term-raftlog.LeapMin, term)
+	for term := uint64(raftlog.CounterMax - 2*raftlog.JumpsMax*raftlog.JumpMin); term < raftlog.CounterMax; term += raftlog.JumpMin {
+		l = l.Extended(term-raftlog.JumpMin, term)
 	}
-	got, err := decodeTestimony(append(encodeFixed(kindAnswer, answer{})[1:], encodeCBOR(past{Lineage: l, Vouched: l.Leaps})...))
-	if err != nil || got.past.Lineage.LacksAny([]uint64{l.Since, l.Leaps[0]}) {
-		t.Errorf("it has %d leaps since %d: %v", len(got.past.Lineage.Leaps), got.past.Lineage.Since, err)
+	got, err := decodeTestimony(append(encodeFixed(kindAnswer, answer{})[1:], encodeCBOR(past{Lineage: l, Vouched: l.Jumps})...))
+	if err != nil || got.past.Lineage.LacksAny([]uint64{l.Since, l.Jumps[0]}) {
+		t.Errorf("it has %d jumps since %d: %v", len(got.past.Lineage.Jumps), got.past.Lineage.Since, err)
 	}
 }
 
@@ -249,7 +249,7 @@ func TestTermsThatFollowAPassedOverOneAreNotUsedAgain(t *testing.T) {
 	}
 }
 
-// It is put back in the middle of the second restore, before anybody can vouch for a leap, and is then cut off for a while.
+// It is put back in the middle of the second restore, before anybody can vouch for a jump, and is then cut off for a while.
 func TestPassedOverLogThatHasFoundAFloorMisleadsNoVoter(t *testing.T) {
 	manyRuns(t)
 	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
@@ -323,7 +323,7 @@ func TestPassedOverSnapshotUndoesNoCommitOfVotersThatStillCountAsRestored(t *tes
 }
 
 // The restored log ends in a proposal, which the new primary's first entry commits. Only that primary knows so far.
-func TestPassedOverSnapshotUndoesNoCommitThatCameWithTheLeap(t *testing.T) {
+func TestPassedOverSnapshotUndoesNoCommitThatCameWithTheJump(t *testing.T) {
 	manyRuns(t)
 	c := newCluster(t, 3, 1)
 	old, others := c.settle()
@@ -357,7 +357,7 @@ func TestPassedOverSnapshotUndoesNoCommitThatCameWithTheLeap(t *testing.T) {
 }
 
 // The proposals are so large that they travel one by one, and a voter that starts meanwhile asks for a marker.
-func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) {
+func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheJump(t *testing.T) {
 	manyRuns(t)
 	for seed := range uint64(24) {
 		c := newCluster(t, 5, seed)
@@ -383,7 +383,7 @@ func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) 
 		for _, v := range c.voters {
 			l, _, err := raftlog.Load(v.disk.group)
 			must(err)
-			vouching += len(l.CommittedLeaps())
+			vouching += len(l.CommittedJumps())
 		}
 		if vouching < c.roster.Majority() {
 			t.Errorf("seed %d: only %d vouch", seed, vouching)
@@ -392,7 +392,7 @@ func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) 
 }
 
 // The leader may be a snapshot that found its floor before anybody could vouch, and this voter may have helped to commit since.
-func TestRestoredVoterKeepsALogWithACommittedLeap(t *testing.T) {
+func TestRestoredVoterKeepsALogWithACommittedJump(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.settle()
 	c.restoreAll(c.backups())
@@ -400,7 +400,7 @@ func TestRestoredVoterKeepsALogWithACommittedLeap(t *testing.T) {
 	g := others[0].group
 	had := g.log.Last()
 	g.memory.Restored = true
-	if g.doubt(primary.ID(), g.term+raftlog.LeapMin); g.log.Last() != had {
+	if g.doubt(primary.ID(), g.term+raftlog.JumpMin); g.log.Last() != had {
 		t.Errorf("its log goes from %v to %v on a leader's word alone", had, g.log.Last())
 	}
 }

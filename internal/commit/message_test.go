@@ -129,7 +129,7 @@ func FuzzStep(f *testing.F) {
 		}
 		for range 20 {
 			c.now += 50 * time.Millisecond
-			to.group.Saved(to.mark)
+			to.group.Saved(to.point)
 			to.group.Tick(c.now)
 		}
 	})
@@ -150,7 +150,7 @@ func FuzzLoad(f *testing.F) {
 		}
 		g.Tick(simTick)
 		for range 3 {
-			g.Saved(v.mark)
+			g.Saved(v.point)
 		}
 	})
 }

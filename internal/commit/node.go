@@ -29,9 +29,9 @@ func (l *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return l.Hard(), l.confState(), nil
 }
 
-// confState is the same but for the learners under every roster; see teller.
+// confState is the same but for the learners under every roster; see virtualVoter.
 func (l *storage) confState() *pb.ConfState {
-	state := &pb.ConfState{Voters: []uint64{l.self.ID(), teller}}
+	state := &pb.ConfState{Voters: []uint64{l.self.ID(), virtualVoter}}
 	for _, v := range l.configured.Members() {
 		if v.ID() != l.self.ID() {
 			state.Learners = append(state.Learners, v.ID())
@@ -86,8 +86,8 @@ func (n *node) enterTerm(term uint64) {
 	must(n.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(n.self.ID()), To: new(n.self.ID()), Term: &term}))
 }
 
-func (n *node) stepTeller(kind pb.MessageType, term, index uint64) {
-	must(n.Step(&pb.Message{Type: &kind, From: new(uint64(teller)), To: new(n.self.ID()), Term: &term, Index: &index}))
+func (n *node) stepVirtualVoter(kind pb.MessageType, term, index uint64) {
+	must(n.Step(&pb.Message{Type: &kind, From: new(uint64(virtualVoter)), To: new(n.self.ID()), Term: &term, Index: &index}))
 }
 
 // configure tells the library of the roster's members.
@@ -107,10 +107,10 @@ func (n *node) configure() {
 	}
 }
 
-// hideCommit keeps a member from taking the entries before a new leap for committed while it lacks the leap itself.
+// hideCommit keeps a member from taking the entries before a new jump for committed while it lacks the jump itself.
 func (n *node) hideCommit(m *pb.Message) {
 	reaches := m.GetType() == pb.MsgApp && m.GetIndex()+uint64(len(m.GetEntries())) >= m.GetCommit()
-	if m.GetCommit() > 0 && !reaches && n.log.LeapIsNews(min(n.BasicStatus().GetCommit(), n.log.Last().Index)) {
+	if m.GetCommit() > 0 && !reaches && n.log.JumpIsNews(min(n.BasicStatus().GetCommit(), n.log.Last().Index)) {
 		m.Commit = nil
 	}
 }

@@ -87,10 +87,10 @@ func (g *Group) drain() {
 			g.route(m)
 		}
 		g.observeLeader()
-		for _, m := range g.toTeller { // now that the log has all of that
+		for _, m := range g.toVirtualVoter { // now that the log has all of that
 			g.tell(m)
 		}
-		g.toTeller = g.toTeller[:0]
+		g.toVirtualVoter = g.toVirtualVoter[:0]
 	}
 	g.completeHandOver()
 	g.recovery.noteFloorHeld()
@@ -109,8 +109,8 @@ func (g *Group) route(m *pb.Message) {
 		for _, response := range m.GetResponses() {
 			g.route(response)
 		}
-	case teller:
-		g.toTeller = append(g.toTeller, m)
+	case virtualVoter:
+		g.toVirtualVoter = append(g.toVirtualVoter, m)
 	case g.self.ID():
 		must(g.raft.Step(m))
 	default:
@@ -136,8 +136,8 @@ func (g *Group) persist(m *pb.Message) {
 			g.host.Expect(proposal)
 		}
 	}
-	if g.log.TermAt(g.log.Hard().GetCommit())-committedTerm >= raftlog.LeapMin {
-		g.save(g.log.SaveHard()) // it must vouch for the leap after a crash too
+	if g.log.TermAt(g.log.Hard().GetCommit())-committedTerm >= raftlog.JumpMin {
+		g.save(g.log.SaveHard()) // it must vouch for the jump after a crash too
 		g.memory.awaitDisk()
 	}
 	g.commitRosters(committed) // before the responses, so that they wait until the host has kept it

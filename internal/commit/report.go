@@ -63,7 +63,7 @@ type reporter struct {
 	dueAt  time.Duration
 	saving bool // a change has been saved since the history reached commit
 	commit bayou.CSN
-	mark   store.Mark
+	point  store.SyncPoint
 }
 
 func (g *Group) tickReport() {
@@ -89,7 +89,7 @@ func (g *Group) report() report {
 	m := g.memory
 	r := report{
 		Incarnation: g.incarnation, Empty: g.log.Empty(), Old: g.recovery.folderIsOld(), Led: g.leader != raft.None, Commit: g.host.Commit(), Mark: m.mark,
-		Settled: g.clock.now >= reconnectTime && !g.applier.lags() && g.loss.savingHistory() && g.durable >= g.loss.reporter.mark,
+		Settled: g.clock.now >= reconnectTime && !g.applier.lags() && g.loss.savingHistory() && g.durable >= g.loss.reporter.point,
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()
@@ -153,5 +153,5 @@ func (l *loss) inReach() []Voter {
 func (l *loss) savingHistory() bool { return l.reporter.saving && l.reporter.commit == l.host.Commit() }
 
 func (l *loss) saveHistory() {
-	l.reporter.saving, l.reporter.commit, l.reporter.mark = true, l.host.Commit(), l.host.Save(l.log.SaveHard())
+	l.reporter.saving, l.reporter.commit, l.reporter.point = true, l.host.Commit(), l.host.Save(l.log.SaveHard())
 }

@@ -27,14 +27,14 @@ type seat struct {
 
 	incarnation uint64 // random: tells this start of the voter from all others
 
-	written store.Mark // of the last change that responses have to wait for
-	durable store.Mark
+	written store.SyncPoint // of the last change that responses have to wait for
+	durable store.SyncPoint
 	syncs   syncPace
 
-	decided    Roster     // the newest that it has heard of
-	roster     Roster     // that it goes by: the same, or a provisional one (force.go)
-	rosterMark store.Mark // once this is durable, the host has kept the roster
-	linked     []Voter    // members or not, in the order that their links came up
+	decided    Roster          // the newest that it has heard of
+	roster     Roster          // that it goes by: the same, or a provisional one (force.go)
+	rosterMark store.SyncPoint // once this is durable, the host has kept the roster
+	linked     []Voter         // members or not, in the order that their links came up
 
 	// The library's state as of the last drain.
 	term   uint64
@@ -85,12 +85,12 @@ func (s *seat) reincarnate() {
 }
 
 // save makes a change that later responses wait for.
-func (s *seat) save(change store.GroupChange) store.Mark {
+func (s *seat) save(change store.GroupChange) store.SyncPoint {
 	s.written = s.host.Save(change)
 	return s.written
 }
 
-func (s *seat) saved(m store.Mark, waited time.Duration, over bool) {
+func (s *seat) saved(m store.SyncPoint, waited time.Duration, over bool) {
 	s.durable = max(s.durable, m)
 	if s.syncs.note(waited, s.clock.now); over {
 		s.syncs.noteWait(waited)

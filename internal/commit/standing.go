@@ -67,7 +67,7 @@ const (
 //	awaitsCamps   there are two offices, and no quorum of       a quorum does, or a force
 //	              camps says that it knows nothing later
 //	follows       it is restored, and another voter has more    it has fetched them
-//	              commits; or a force has yet to leap
+//	              commits; or a force has yet to jump
 //	votes         its log is below its floor, or lacks a        it has caught up, or a force
 //	              commit or roster that it has heard of
 //	leads         otherwise
@@ -84,7 +84,7 @@ func (g *Group) standing(polling bool) standing {
 		return awaitsForce
 	case polling && !forced && !found.campsAgree:
 		return awaitsCamps
-	case forced && !g.force.leapt, !forced && g.memory.fetching():
+	case forced && !g.force.jumped, !forced && g.memory.fetching():
 		return follows
 	case !g.recovery.held, !forced && (g.memory.outrun() || g.LoggedRoster().Epoch < g.memory.Heard.Epoch):
 		return votes
@@ -96,8 +96,8 @@ func (g *Group) standing(polling bool) standing {
 type memory struct {
 	*seat
 	Record
-	mark   bayou.Point // it once had the commits up to here
-	needed store.Mark  // it stays in doubt until this is durable
+	mark   bayou.Point     // it once had the commits up to here
+	needed store.SyncPoint // it stays in doubt until this is durable
 }
 
 func newMemory(s *seat, cfg Config) *memory {
@@ -122,7 +122,7 @@ func (g *Group) Whole() bool {
 // HearOf takes a commit that a replica of some site has shown a voter's seal on. That replica's log agrees with this
 // one up to agreed. If this voter has missed a force after that, the rest may be what the force gave up, and is not heeded.
 func (g *Group) HearOf(commit bayou.CSN, site string, agreed bayou.CSN) {
-	if commit > max(g.host.Commit(), g.memory.Heard.Commit) && (!g.memory.leaptSince(g.memory.ForcedIn) || g.log.MadeSinceLeap(agreed)) {
+	if commit > max(g.host.Commit(), g.memory.Heard.Commit) && (!g.memory.jumpedSince(g.memory.ForcedIn) || g.log.MadeSinceJump(agreed)) {
 		g.memory.hear(commit, site)
 	}
 }
@@ -130,7 +130,7 @@ func (g *Group) HearOf(commit bayou.CSN, site string, agreed bayou.CSN) {
 // Rejoined reports that a site's server, or a lone replica, holds no commit beyond this voter's. Its laptops may,
 // but once a commit has been made since the force, they find that they have another log.
 func (g *Group) Rejoined(site string) {
-	if i, givenUp := slices.BinarySearch(g.memory.GivenUp, site); givenUp && g.Current() && g.log.MadeSinceLeap(g.host.Commit()) {
+	if i, givenUp := slices.BinarySearch(g.memory.GivenUp, site); givenUp && g.Current() && g.log.MadeSinceJump(g.host.Commit()) {
 		g.memory.GivenUp = slices.Delete(slices.Clone(g.memory.GivenUp), i, i+1)
 	}
 }
@@ -149,15 +149,15 @@ func (m *memory) raise(commit bayou.CSN, site string) {
 
 // hearFrom takes what another voter has heard of, unless a force may have given that up.
 func (m *memory) hearFrom(v Voter, h Heard) {
-	if m.roster.Counts(v) && !m.leaptSince(h.Term) {
+	if m.roster.Counts(v) && !m.jumpedSince(h.Term) {
 		m.hear(h.Commit, h.Site)
 	}
 }
 
-// leaptSince reports whether this log has come through a forced election since a term.
-func (m *memory) leaptSince(then uint64) bool {
+// jumpedSince reports whether this log has come through a forced election since a term.
+func (m *memory) jumpedSince(then uint64) bool {
 	term := m.log.Last().Term
-	return max(term, then)-min(term, then) >= raftlog.LeapMin
+	return max(term, then)-min(term, then) >= raftlog.JumpMin
 }
 
 // outrun reports whether this voter has heard of a commit that it could not go on from.
@@ -188,7 +188,7 @@ func (g *Group) endDoubt() {
 
 func (g *Group) tickMemory() {
 	m := g.memory
-	if g.Current() && m.leaptSince(m.Heard.Term) {
+	if g.Current() && m.jumpedSince(m.Heard.Term) {
 		m.Heard = Heard{}
 	}
 	for _, v := range g.roster.Voters {

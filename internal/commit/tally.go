@@ -13,9 +13,9 @@ import (
 )
 
 // The library knows only majorities, so the group does the counting. To the library there are just two voters,
-// this one and the teller, and every other member is a learner. The teller is no machine: it grants its
+// this one and the virtual voter, and every other member is a learner. The virtual voter is no machine: it grants its
 // vote, acknowledges an entry or answers a heartbeat when a quorum has.
-const teller = 1<<63 + 1 // beyond every Voter.ID
+const virtualVoter = 1<<63 + 1 // beyond every Voter.ID
 
 // A tally counts votes and acknowledgements for a candidate or a leader.
 type tally struct {
@@ -35,9 +35,9 @@ type ballot struct {
 
 	kept       map[uint64]uint64        // by member: the epoch of the last roster that it has kept
 	heardAt    map[uint64]time.Duration // by member, on any link and in any incarnation
-	acked      uint64                   // by the teller
+	acked      uint64                   // by the virtual voter
 	ackedAt    time.Duration            // or when there last was nothing to acknowledge
-	answeredAt time.Duration            // the teller's last heartbeat
+	answeredAt time.Duration            // the virtual voter's last heartbeat
 }
 
 // inForce returns the rosters that a candidate or leader counts by.
@@ -79,7 +79,7 @@ func (t *tally) silence(member trust.KeyID) time.Duration {
 	return t.lenientNow() - max(t.heardAt[idOf(member)], t.askedAt)
 }
 
-// advance reports whether a quorum holds more than the teller has acknowledged.
+// advance reports whether a quorum holds more than the virtual voter has acknowledged.
 func (t *tally) advance(held matches) bool {
 	keepers := func(key trust.KeyID) bool { return key == t.self.Key || t.kept[idOf(key)] >= t.settled.Epoch }
 	if t.settled.Epoch > t.from.Epoch && t.rosterKept() && t.settled.Suffices(keepers) {
@@ -102,7 +102,7 @@ func (t *tally) stuck(held matches, termStart uint64) (holders quorum.Set, stuck
 	return holders, t.diskNow()-t.ackedAt >= stuckAfter
 }
 
-// tell takes the library's message to the teller.
+// tell takes the library's message to the virtual voter.
 func (g *Group) tell(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
@@ -114,7 +114,7 @@ func (g *Group) tell(m *pb.Message) {
 		}
 		if g.roster.Counts(g.self) && (g.tally.inForce().Suffices(heard) || g.failover.awaitsArbiters(heard)) {
 			g.tally.noteAnswered()
-			g.raft.stepTeller(pb.MsgHeartbeatResp, m.GetTerm(), 0)
+			g.raft.stepVirtualVoter(pb.MsgHeartbeatResp, m.GetTerm(), 0)
 		}
 	}
 }
@@ -143,17 +143,17 @@ func (t *tally) responseType() pb.MessageType {
 	return pb.MsgVoteResp
 }
 
-// count has the teller do what a quorum has done.
+// count has the virtual voter do what a quorum has done.
 func (g *Group) count() {
 	switch t := g.tally; g.role {
 	case raft.StatePreCandidate, raft.StateCandidate:
 		if votes := t.voters(); g.tally.inForce().Suffices(votes) || g.failover.electedByArbiters(votes) {
-			g.raft.stepTeller(t.responseType(), t.request.GetTerm(), 0)
+			g.raft.stepVirtualVoter(t.responseType(), t.request.GetTerm(), 0)
 		}
 	case raft.StateLeader:
 		g.countFailover()
 		if t.advance(g.raft.matches()) {
-			g.raft.stepTeller(pb.MsgAppResp, g.term, t.acked)
+			g.raft.stepVirtualVoter(pb.MsgAppResp, g.term, t.acked)
 		}
 	}
 }

@@ -18,24 +18,24 @@ const (
 
 // An unsavedResponse vouches for something that is not durable yet.
 type unsavedResponse struct {
-	mark    store.Mark
+	point   store.SyncPoint
 	since   time.Duration
 	message *pb.Message
 }
 
-// unsaved holds such responses, in the order of their marks.
+// unsaved holds such responses, in the order of their sync points.
 type unsaved []unsavedResponse
 
-func (u *unsaved) hold(responses []*pb.Message, until store.Mark, now time.Duration) {
+func (u *unsaved) hold(responses []*pb.Message, until store.SyncPoint, now time.Duration) {
 	for _, response := range responses {
-		*u = append(*u, unsavedResponse{mark: until, since: now, message: response})
+		*u = append(*u, unsavedResponse{point: until, since: now, message: response})
 	}
 }
 
 // release routes the responses whose changes have become durable.
-func (u *unsaved) release(durable store.Mark, route func(*pb.Message)) {
+func (u *unsaved) release(durable store.SyncPoint, route func(*pb.Message)) {
 	n := 0
-	for ; n < len(*u) && (*u)[n].mark <= durable; n++ {
+	for ; n < len(*u) && (*u)[n].point <= durable; n++ {
 		route((*u)[n].message)
 	}
 	*u = slices.Delete(*u, 0, n)
@@ -46,8 +46,8 @@ func (u *unsaved) full() bool { return len(*u) >= unsavedMax }
 // stalled reports whether the disk has stopped completing writes.
 func (u *unsaved) stalled(now time.Duration) bool { return u.waited(now) > diskPatience }
 
-// endsAt reports whether the oldest response need wait for no change beyond a mark.
-func (u *unsaved) endsAt(m store.Mark) bool { return len(*u) > 0 && (*u)[0].mark <= m }
+// endsAt reports whether the oldest response need wait for no change beyond a sync point.
+func (u *unsaved) endsAt(m store.SyncPoint) bool { return len(*u) > 0 && (*u)[0].point <= m }
 
 // waited returns how long the oldest response has.
 func (u *unsaved) waited(now time.Duration) time.Duration {

@@ -50,7 +50,7 @@ func (sh *shell) space() replica.Space {
 
 // loadMark returns the folder's mark, less a write that a salvage has found to be lost: a camp that is cut
 // off would wait for that in vain. A voter does wait until it has caught up, and so does a replica that has kept nothing.
-func (sh *shell) loadMark() replica.FolderMark {
+func (sh *shell) loadMark() replica.HighWaterMark {
 	mark := sh.mark.load()
 	sh.folder.NoteStored(mark.Write)
 	loss := sh.folder.Tail.Loss()

@@ -19,7 +19,7 @@ import (
 	"emberline/internal/replica"
 )
 
-// MarkFile lies beside a replica's key, and holds its replica.FolderMark. An operator deletes
+// MarkFile lies beside a replica's key, and holds its replica.HighWaterMark. An operator deletes
 // it to have an old data folder served as it is.
 const MarkFile = "mark"
 
@@ -34,7 +34,7 @@ type markFile struct {
 	cluster string
 	log     *slog.Logger
 
-	latest           atomic.Pointer[replica.FolderMark]
+	latest           atomic.Pointer[replica.HighWaterMark]
 	changed, written signal
 
 	file    atomic.Pointer[os.File] // nil until it has been written
@@ -49,7 +49,7 @@ func newMarkFile(cfg Config) *markFile {
 	return f
 }
 
-func (f *markFile) encode(m replica.FolderMark) []byte {
+func (f *markFile) encode(m replica.HighWaterMark) []byte {
 	record, _ := binary.Append(nil, binary.BigEndian, m) // fixed-size numbers always encode
 	return f.sealed(record)
 }
@@ -60,7 +60,7 @@ func (f *markFile) sealed(record []byte) []byte {
 }
 
 // decode also takes a mark from before folder format 7, which ends before the digest.
-func (f *markFile) decode(data []byte) (m replica.FolderMark, err error) {
+func (f *markFile) decode(data []byte) (m replica.HighWaterMark, err error) {
 	record := make([]byte, binary.Size(m))
 	for _, size := range []int{len(record), len(record) - len(m.Digest)} {
 		if len(data) >= size && bytes.HasPrefix(data, f.sealed(data[:size])) {
@@ -73,7 +73,7 @@ func (f *markFile) decode(data []byte) (m replica.FolderMark, err error) {
 }
 
 // load returns the mark, or a zero one if there is none to be trusted.
-func (f *markFile) load() (m replica.FolderMark) {
+func (f *markFile) load() (m replica.HighWaterMark) {
 	data, err := os.ReadFile(f.path)
 	if err == nil {
 		m, err = f.decode(data)
@@ -86,7 +86,7 @@ func (f *markFile) load() (m replica.FolderMark) {
 }
 
 // set returns at once, and leaves the writing to keepWritten.
-func (f *markFile) set(m *replica.FolderMark) {
+func (f *markFile) set(m *replica.HighWaterMark) {
 	f.latest.Store(m)
 	f.changed.raise()
 }

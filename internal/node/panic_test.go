@@ -145,7 +145,9 @@ func TestHealthFailsWhileTheReplicaStandsStill(t *testing.T) {
 // A faultyNotary stands for any slip in the code that reads what a peer has sent.
 type faultyNotary struct{ origin.Notary }
 
-func (faultyNotary) Examine(*bayou.Papers) (origin.Mandate, error) { panic("a fault in the checker") }
+func (faultyNotary) Examine(*bayou.Credentials) (origin.Mandate, error) {
+	panic("a fault in the checker")
+}
 
 func TestAPanicInReadingAPeerEndsOnlyItsLinkOrFile(t *testing.T) {
 	authority := must(trust.NewAuthority())
@@ -153,7 +155,7 @@ func TestAPanicInReadingAPeerEndsOnlyItsLinkOrFile(t *testing.T) {
 	defer n.Close()
 	sh := n.shell.Load()
 	sh.proofs = faultyNotary{sh.proofs}
-	bad := wire.Signed{Papers: []*bayou.Papers{bayou.NewPapers(7, "papers")}}
+	bad := wire.Signed{Credentials: []*bayou.Credentials{bayou.NewCredentials(7, "credentials")}}
 
 	var file bytes.Buffer
 	w := parcel.NewWriter(&file, parcel.Carry, thief)

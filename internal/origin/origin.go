@@ -1,7 +1,7 @@
 // Package origin proves who made a tentative write, however many relays it has passed.
 //
 // A stream is derived from its origin's key. The origin chains its writes by hash, and signs
-// the chain at the end of each run (signer.go). Papers name the key, and show that the
+// the chain at the end of each run (signer.go). Credentials name the key, and show that the
 // origin was given the author's token (notary.go). Relays keep every run's signature, but
 // send a voter only the last of each stream in a message (sender.go), and whoever gets
 // writes checks them before its replica sees them (checker.go, unchecked.go).
@@ -9,7 +9,7 @@
 // Voters are trusted. They need no proofs from each other. What they pass to others has its origin's
 // proof if they have that (spare.go), and otherwise they sign in the origin's stead. But a voter may have missed
 // another's revocation. So if it has a write only on other voters' word, it names those *sources*
-// in its papers and signs the write for everybody, and whoever knows better can refuse it. It signs its own
+// in its credentials and signs the write for everybody, and whoever knows better can refuse it. It signs its own
 // clients' writes as any origin does, so those rest on nobody's word.
 //
 // The package is deterministic. journal/signed-writes.md has its costs.
@@ -25,23 +25,23 @@ import (
 	"emberline/internal/state"
 )
 
-// A Notary makes and checks the signatures and papers of tentative writes. It is safe for concurrent use.
+// A Notary makes and checks the signatures and credentials of tentative writes. It is safe for concurrent use.
 type Notary interface {
 	// Stream returns the stream that a nonce gives this replica.
 	Stream(nonce uint64) bayou.Stream
-	// Warrant returns the papers by which its stream may hold writes of the token's bearer. Its own AuthorOf needs no token.
-	Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error)
-	// Transfer returns the same, given the sound papers that Warrant or Transfer has made for another of its streams.
-	Transfer(own Own, from *bayou.Papers) *bayou.Papers
-	// Vouch returns the papers by which this replica, a voter, signs for any stream.
-	Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers
+	// Warrant returns the credentials by which its stream may hold writes of the token's bearer. Its own AuthorOf needs no token.
+	Warrant(own Own, bearer state.Author, token string) (*bayou.Credentials, error)
+	// Transfer returns the same, given the sound credentials that Warrant or Transfer has made for another of its streams.
+	Transfer(own Own, from *bayou.Credentials) *bayou.Credentials
+	// Vouch returns the credentials by which this replica, a voter, signs for any stream.
+	Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Credentials
 	// Sign signs a chain.
 	Sign(chain bayou.Digest) bayou.Signature
-	// Examine checks papers, and says what they show.
-	Examine(*bayou.Papers) (Mandate, error)
-	// Vouchers returns the key in sound papers and then their sources, if they are a voter's. That
+	// Examine checks credentials, and says what they show.
+	Examine(*bayou.Credentials) (Mandate, error)
+	// Vouchers returns the key in sound credentials and then their sources, if they are a voter's. That
 	// is cheap if they are not.
-	Vouchers(*bayou.Papers) []state.KeyID
+	Vouchers(*bayou.Credentials) []state.KeyID
 }
 
 // Own is a replica's stream, with the nonce that gives it.
@@ -50,7 +50,7 @@ type Own struct {
 	Nonce  uint64
 }
 
-// A Mandate is what sound papers show: whose writes a key may sign.
+// A Mandate is what sound credentials show: whose writes a key may sign.
 type Mandate struct {
 	Key     state.KeyID
 	Voter   bool          // the key is a voter's that vouches, and may sign for any author
@@ -73,9 +73,9 @@ func AuthorOf(name string, key state.Credential) state.Author {
 // hide behind keys that he makes up.
 const SourcesMax = 16
 
-// withSources returns what is signed in place of a chain if the papers have sources. A relay could
-// otherwise show the same voter's plain papers.
-func withSources(chain bayou.Digest, p *bayou.Papers) bayou.Digest {
+// withSources returns what is signed in place of a chain if the credentials have sources. A relay could
+// otherwise show the same voter's plain credentials.
+func withSources(chain bayou.Digest, p *bayou.Credentials) bayou.Digest {
 	return sha256.Sum256(slices.Concat([]byte("sources"), chain[:], []byte(p.Text)))
 }
 
@@ -84,7 +84,7 @@ func withSources(chain bayou.Digest, p *bayou.Papers) bayou.Digest {
 const loneMark = "sources:"
 
 // loneStart returns the start of such a chain.
-func loneStart(p *bayou.Papers) bayou.Digest {
+func loneStart(p *bayou.Credentials) bayou.Digest {
 	start := sha256.Sum256([]byte(p.Text))
 	copy(start[:], loneMark)
 	return start

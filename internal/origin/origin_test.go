@@ -57,7 +57,7 @@ func standIn(name string, role wire.Role) *party {
 // submitAs is submit for a stand-in.
 func (p *party) submitAs(name string, count int, stamp bayou.Stamp) []*bayou.Write {
 	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: state.Author{Name: name}}).Encode()
-	return p.sign(body, must(p.signer.Papers(body, "")), count, stamp)
+	return p.sign(body, must(p.signer.Credentials(body, "")), count, stamp)
 }
 
 func (p *party) body(token string) string {
@@ -67,14 +67,14 @@ func (p *party) body(token string) string {
 // submit accepts so many writes at once.
 func (p *party) submit(token string, count int, stamp bayou.Stamp) []*bayou.Write {
 	body := p.body(token)
-	return p.sign(body, must(p.signer.Papers(body, token)), count, stamp)
+	return p.sign(body, must(p.signer.Credentials(body, token)), count, stamp)
 }
 
-func (p *party) sign(body string, papers *bayou.Papers, count int, stamp bayou.Stamp) (ws []*bayou.Write) {
+func (p *party) sign(body string, credentials *bayou.Credentials, count int, stamp bayou.Stamp) (ws []*bayou.Write) {
 	for range count {
 		p.seq++
 		w := &bayou.Write{Name: bayou.Name{Stream: p.signer.Stream(), Seq: p.seq}, Stamp: stamp, ID: fmt.Sprint(p.Name, ":", p.seq), Body: body}
-		p.signer.Add(w, papers)
+		p.signer.Add(w, credentials)
 		ws = append(ws, w)
 	}
 	p.signer.EndRun()
@@ -168,7 +168,7 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 		return func(s scene) []*bayou.Write {
 			r := booking.Request{Op: booking.Cancel, Booking: "e41:1", By: booking.AuthorOf(s.thief.body(crew))}
 			change(&r.By)
-			return s.thief.sign(r.Encode(), must(s.thief.signer.Papers(s.thief.body(crew), crew)), 1, 3)
+			return s.thief.sign(r.Encode(), must(s.thief.signer.Credentials(s.thief.body(crew), crew)), 1, 3)
 		}
 	}
 	attacks := map[string]func(scene) []*bayou.Write{
@@ -178,7 +178,7 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 		"another seq":   func(s scene) []*bayou.Write { s.real[3].Seq++; return s.real[3:] },
 		"one left out":  func(s scene) []*bayou.Write { return slices.Delete(s.real, 1, 2) },
 		"half a run":    func(s scene) []*bayou.Write { return s.real[:3] },
-		"the thief's signature and papers": func(s scene) []*bayou.Write {
+		"the thief's signature and credentials": func(s scene) []*bayou.Write {
 			s.real[0].Seq = 5
 			s.thief.signer.Add(s.real[0], s.thief.keys.Vouch(s.real[0].Stream))
 			s.thief.signer.EndRun()
@@ -191,14 +191,14 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 			s.thief.signer.EndRun()
 			return s.real[:1]
 		},
-		"the victim's papers for its own stream": func(s scene) []*bayou.Write {
-			return s.thief.sign(s.real[0].Body, bayou.NewPapers(s.thief.signer.Stream(), s.real[0].Proof.Papers.Text), 1, 3)
+		"the victim's credentials for its own stream": func(s scene) []*bayou.Write {
+			return s.thief.sign(s.real[0].Body, bayou.NewCredentials(s.thief.signer.Stream(), s.real[0].Proof.Credentials.Text), 1, 3)
 		},
-		"the victim's warrant in its own papers": func(s scene) []*bayou.Write {
+		"the victim's warrant in its own credentials": func(s scene) []*bayou.Write {
 			head := s.thief.keys.Vouch(0).Text[8:]
-			text := s.real[0].Proof.Papers.Text
+			text := s.real[0].Proof.Credentials.Text
 			text = text[:8] + head + text[len(s.victim.keys.Vouch(0).Text):]
-			return s.thief.sign(s.thief.body(desk), bayou.NewPapers(s.thief.signer.Stream(), text), 1, 3)
+			return s.thief.sign(s.thief.body(desk), bayou.NewCredentials(s.thief.signer.Stream(), text), 1, 3)
 		},
 		"another name":      unwarranted(func(a *state.Author) { a.Name = "desk" }),
 		"higher rights":     unwarranted(func(a *state.Author) { a.Rights = state.Admin }),
@@ -278,7 +278,7 @@ func TestLinkOutlastsAnyNumberOfStreamsThatFail(t *testing.T) {
 	}
 }
 
-func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
+func TestLinkOutlastsMoreCredentialsThanItRemembers(t *testing.T) {
 	long.Only(t)
 	const remembers = 70_000
 	from, held := standIn("laptop", wire.Laptop), 0
@@ -292,8 +292,8 @@ func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
 		if m.Afresh {
 			held = 0
 		}
-		if held += len(m.Papers); held > remembers {
-			t.Fatalf("the link must remember %d papers", held)
+		if held += len(m.Credentials); held > remembers {
+			t.Fatalf("the link must remember %d credentials", held)
 		}
 		expect(t, fmt.Sprint("message ", message), l.deliver(m), ws)
 	}
@@ -305,18 +305,18 @@ func TestALinkThatNeverStartsAfreshIsEnded(t *testing.T) {
 	for sent := 0; sent < 2*bayou.ShownBytesMax; {
 		var m wire.Signed
 		for range 1000 {
-			p := bayou.NewPapers(from.signer.Stream(), fmt.Sprintf("%*d", wire.PapersBytesMax, sent))
-			m.Papers, sent = append(m.Papers, p), sent+len(p.Text)
+			p := bayou.NewCredentials(from.signer.Stream(), fmt.Sprintf("%*d", wire.CredentialsBytesMax, sent))
+			m.Credentials, sent = append(m.Credentials, p), sent+len(p.Text)
 		}
 		if _, err := l.Check(m); err != nil {
 			return
 		}
 	}
-	t.Error("it takes papers without end")
+	t.Error("it takes credentials without end")
 }
 
-// Each pair of a crew and a replica has papers of its own, and these 5,100 pairs write in turn.
-func TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages(t *testing.T) {
+// Each pair of a crew and a replica has credentials of its own, and these 5,100 pairs write in turn.
+func TestTheBacklogOfManyCrewsHasItsCredentialsOnceAndInShortMessages(t *testing.T) {
 	const replicas, crews, rounds = 17, 300, 3
 	var tokens []string
 	for n := range crews {
@@ -330,17 +330,17 @@ func TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages(t *testing.T) {
 		}
 	}
 	l, voter := connect(enrol("server", wire.Camp), enrol("voter", wire.Voter)), bayou.NewPeer()
-	papers, longest := 0, 0
+	credentials, longest := 0, 0
 	for offer := hub.Offer(voter, antientropy.OfferQuota); len(offer) > 0; offer = hub.Offer(voter, antientropy.OfferQuota) {
 		m := l.Prove(wire.Writes(offer)).(wire.Signed)
-		papers, longest = papers+len(m.Papers), max(longest, len(l.encoder.Encode(m)))
+		credentials, longest = credentials+len(m.Credentials), max(longest, len(l.encoder.Encode(m)))
 	}
-	if papers != replicas*crews || longest > 64<<10 {
-		t.Errorf("%d sets of papers were sent, in messages of up to %d KiB", papers, longest>>10)
+	if credentials != replicas*crews || longest > 64<<10 {
+		t.Errorf("%d sets of credentials were sent, in messages of up to %d KiB", credentials, longest>>10)
 	}
 }
 
-// A replica draws a new stream at each start, so its crews need new papers. Only one signature in those is new.
+// A replica draws a new stream at each start, so its crews need new credentials. Only one signature in those is new.
 func TestATokenCrossesALinkOnceHoweverManyStreamsItWritesIn(t *testing.T) {
 	const streams, crews, bytesMax = 10, 50, 100
 	var tokens []string
@@ -355,12 +355,12 @@ func TestATokenCrossesALinkOnceHoweverManyStreamsItWritesIn(t *testing.T) {
 			ws = append(ws, laptop.submit(crew, 1, bayou.Stamp(i+1))...)
 		}
 		m := l.Prove(ws).(wire.Signed)
-		if size := len(l.encoder.Encode(wire.Signed{Papers: m.Papers})); n > 0 {
+		if size := len(l.encoder.Encode(wire.Signed{Credentials: m.Credentials})); n > 0 {
 			sent += size
 		}
 	}
 	if each := sent / (streams * crews); each > bytesMax {
-		t.Errorf("the papers of a token that had crossed before took %d bytes", each)
+		t.Errorf("the credentials of a token that had crossed before took %d bytes", each)
 	}
 }
 
@@ -370,7 +370,7 @@ type counting struct {
 	examined, verified atomic.Int64
 }
 
-func (c *counting) Examine(p *bayou.Papers) (origin.Mandate, error) {
+func (c *counting) Examine(p *bayou.Credentials) (origin.Mandate, error) {
 	c.examined.Add(1)
 	m, err := c.Notary.Examine(p)
 	signed := m.Signed
@@ -392,7 +392,7 @@ func TestABacklogThatAllLaptopsSendAtOnceCostsLessThanACheckAWrite(t *testing.T)
 		links.Go(func() { expect(t, fmt.Sprint("link ", n), l.send(ws), ws) })
 	}
 	if links.Wait(); work.examined.Load() != laptops || work.verified.Load() != laptops*laptops {
-		t.Errorf("%d sets of papers were examined, and %d signatures verified", work.examined.Load(), work.verified.Load())
+		t.Errorf("%d sets of credentials were examined, and %d signatures verified", work.examined.Load(), work.verified.Load())
 	}
 
 	// A good verdict on one link says nothing of another write under that signature.
@@ -434,7 +434,7 @@ func TestUploadGrowsByLessThanAByteAWrite(t *testing.T) {
 		t.Logf("%d bytes more", grown)
 	}
 	if grown >= message {
-		t.Errorf("once the papers have gone, %d writes take %d bytes more", message, grown)
+		t.Errorf("once the credentials have gone, %d writes take %d bytes more", message, grown)
 	}
 }
 
@@ -445,7 +445,7 @@ func BenchmarkAccept(b *testing.B) {
 				p, crew := enrol("origin", role), token("e41", trust.Crew)
 				w := p.submit(crew, 1, 1)[0]
 				for i := 1; b.Loop(); i++ {
-					if p.signer.Add(w, must(p.signer.Papers(w.Body, crew))); i%batch == 0 {
+					if p.signer.Add(w, must(p.signer.Credentials(w.Body, crew))); i%batch == 0 {
 						p.signer.EndRun()
 					}
 					w.Seq++
@@ -504,12 +504,12 @@ func FuzzCheck(f *testing.F) {
 
 func FuzzExamine(f *testing.F) {
 	laptop := enrol("laptop", wire.Laptop)
-	real := laptop.submit(token("e41", trust.Crew), 1, 1)[0].Proof.Papers
+	real := laptop.submit(token("e41", trust.Crew), 1, 1)[0].Proof.Credentials
 	f.Add(real.Text)
 	f.Add("\x00\x00\x00\x00\x00\x00\x00\x01\xff\xff")
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, err := laptop.keys.Examine(bayou.NewPapers(real.ID.Stream, text)); err == nil && text != real.Text {
-			t.Errorf("took %q for papers", text)
+		if _, err := laptop.keys.Examine(bayou.NewCredentials(real.ID.Stream, text)); err == nil && text != real.Text {
+			t.Errorf("took %q for credentials", text)
 		}
 	})
 }
@@ -548,7 +548,7 @@ func TestWithoutATokenAReplicaWritesOnlyAsAKeeper(t *testing.T) {
 		p := enrol("post", c.role)
 		c.r.By = origin.AuthorOf(p.Name, p.id.Credential())
 		body := c.r.Encode()
-		got := connect(p, enrol("hq", wire.Voter)).send(p.sign(body, must(p.signer.Papers(body, "")), 1, 1))
+		got := connect(p, enrol("hq", wire.Voter)).send(p.sign(body, must(p.signer.Credentials(body, "")), 1, 1))
 		if (len(got) == 1) != c.passes {
 			t.Errorf("of %s, %d writes pass", name, len(got))
 		}

@@ -7,13 +7,13 @@ import (
 	"emberline/internal/bayou"
 )
 
-// sharedPapersMax is more than the links of one replica are ahead of each other, as a rule.
-const sharedPapersMax = 4 << 10
+// sharedCredentialsMax is more than the links of one replica are ahead of each other, as a rule.
+const sharedCredentialsMax = 4 << 10
 
-// Sharing returns a Notary that checks each set of papers once for all its callers.
+// Sharing returns a Notary that checks each set of credentials once for all its callers.
 // When a camp's server returns, all its laptops send it the same ones at the same time.
 func Sharing(n Notary) Notary {
-	return &sharing{Notary: n, mandates: memo[finding]{max: sharedPapersMax}}
+	return &sharing{Notary: n, mandates: memo[finding]{max: sharedCredentialsMax}}
 }
 
 type sharing struct {
@@ -26,9 +26,9 @@ type finding struct {
 	err error
 }
 
-func (s *sharing) Examine(p *bayou.Papers) (Mandate, error) {
-	papers := sha256.Sum256(append(scopeOf(p.ID.Stream), p.Text...)) // a thief could match the hash in their ID
-	found := s.mandates.of(papers, func() finding {
+func (s *sharing) Examine(p *bayou.Credentials) (Mandate, error) {
+	credentials := sha256.Sum256(append(scopeOf(p.ID.Stream), p.Text...)) // a thief could match the hash in their ID
+	found := s.mandates.of(credentials, func() finding {
 		m, err := s.Notary.Examine(p)
 		return finding{m, err}
 	})

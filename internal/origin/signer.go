@@ -8,15 +8,15 @@ import (
 	"emberline/internal/state"
 )
 
-// warrantsMax bounds the papers that a Signer has at hand. It makes the same ones again.
+// warrantsMax bounds the credentials that a Signer has at hand. It makes the same ones again.
 const warrantsMax = 4096
 
 // A Signer proves the writes of a replica's own stream.
 type Signer struct {
-	notary Notary
-	own    Own
-	voter  bool // then a Sender signs the writes as they leave
-	papers map[state.Author]*bayou.Papers
+	notary      Notary
+	own         Own
+	voter       bool // then a Sender signs the writes as they leave
+	credentials map[state.Author]*bayou.Credentials
 
 	chain bayou.Digest
 	run   bayou.Run
@@ -24,19 +24,19 @@ type Signer struct {
 
 // NewSigner begins a stream. The nonce must never have been used with this notary.
 func NewSigner(notary Notary, nonce uint64, voter bool) *Signer {
-	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, papers: map[state.Author]*bayou.Papers{}}
+	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, credentials: map[state.Author]*bayou.Credentials{}}
 }
 
 // Stream returns the stream that the signer signs.
 func (s *Signer) Stream() bayou.Stream { return s.own.Stream }
 
-// Papers returns what Add needs for a body that was made under the token.
-func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
-	return s.PapersOf(booking.AuthorOf(body), booking.OpOf(body), token)
+// Credentials returns what Add needs for a body that was made under the token.
+func (s *Signer) Credentials(body, token string) (*bayou.Credentials, error) {
+	return s.CredentialsOf(booking.AuthorOf(body), booking.OpOf(body), token)
 }
 
-// PapersOf is Papers for a request that has yet to be encoded.
-func (s *Signer) PapersOf(author state.Author, op booking.Op, token string) (*bayou.Papers, error) {
+// CredentialsOf is Credentials for a request that has yet to be encoded.
+func (s *Signer) CredentialsOf(author state.Author, op booking.Op, token string) (*bayou.Credentials, error) {
 	// A voter needs no warrant, but a write that has one outlasts the revocation of its word. Only its word raises the level.
 	if s.voter && (token == "" || op == booking.Upgrade) {
 		return nil, nil
@@ -44,35 +44,37 @@ func (s *Signer) PapersOf(author state.Author, op booking.Op, token string) (*ba
 	return s.warranted(author, token)
 }
 
-// OwnPapers returns those that show the replica's key and need no token, given its AuthorOf.
-func (s *Signer) OwnPapers(self state.Author) (*bayou.Papers, error) { return s.warranted(self, "") }
+// OwnCredentials returns those that show the replica's key and need no token, given its AuthorOf.
+func (s *Signer) OwnCredentials(self state.Author) (*bayou.Credentials, error) {
+	return s.warranted(self, "")
+}
 
-func (s *Signer) warranted(author state.Author, token string) (*bayou.Papers, error) {
-	if p := s.papers[author]; p != nil {
+func (s *Signer) warranted(author state.Author, token string) (*bayou.Credentials, error) {
+	if p := s.credentials[author]; p != nil {
 		return p, nil
 	}
 	p, err := s.notary.Warrant(s.own, author, token)
 	if err != nil {
 		return nil, err
 	}
-	if len(s.papers) >= warrantsMax {
-		clear(s.papers)
+	if len(s.credentials) >= warrantsMax {
+		clear(s.credentials)
 	}
-	s.papers[author] = p
+	s.credentials[author] = p
 	return p, nil
 }
 
-// Inherit is Papers for the copy of a write that this replica has accepted in another stream. It needs no token.
-func (s *Signer) Inherit(w *bayou.Write) (*bayou.Papers, error) {
+// Inherit is Credentials for the copy of a write that this replica has accepted in another stream. It needs no token.
+func (s *Signer) Inherit(w *bayou.Write) (*bayou.Credentials, error) {
 	author := booking.AuthorOf(w.Body)
-	if p := s.papers[author]; p != nil {
+	if p := s.credentials[author]; p != nil {
 		return p, nil
 	}
 	if w.Proof != nil {
-		m, err := s.notary.Examine(w.Proof.Papers)
+		m, err := s.notary.Examine(w.Proof.Credentials)
 		if err == nil && !m.Voter && m.Author == author {
-			s.papers[author] = s.notary.Transfer(s.own, w.Proof.Papers)
-			return s.papers[author], nil
+			s.credentials[author] = s.notary.Transfer(s.own, w.Proof.Credentials)
+			return s.credentials[author], nil
 		}
 	}
 	if !s.voter {
@@ -85,12 +87,12 @@ func (s *Signer) Inherit(w *bayou.Write) (*bayou.Papers, error) {
 func (s *Signer) InRun() bool { return s.run.Last != nil }
 
 // Add gives the stream's next write its proof. Nobody may see the write until its run has ended.
-func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
+func (s *Signer) Add(w *bayou.Write, credentials *bayou.Credentials) {
 	if !s.voter {
-		w.Proof = &bayou.Proof{Before: s.chain, Papers: papers}
+		w.Proof = &bayou.Proof{Before: s.chain, Credentials: credentials}
 		s.chain = extend(s.chain, w)
-	} else if papers != nil {
-		w.Proof = bayou.Warranted(papers)
+	} else if credentials != nil {
+		w.Proof = bayou.Warranted(credentials)
 	}
 	if s.run.Add(w); s.run.Full() {
 		s.EndRun()

@@ -18,14 +18,14 @@ func keepSpare(m wire.Signed) {
 		if !open.Takes(w) {
 			open, start = bayou.Run{}, i
 		}
-		if open.Add(w); m.Marks[i].Signature == nil {
+		if open.Add(w); m.Proofs[i].Signature == nil {
 			continue
 		}
 		proofs := make([]bayou.Proof, i+1-start)
 		for j := range proofs {
 			proofs[j].Spare, m.Writes[start+j].Proof = true, &proofs[j]
 		}
-		w.Proof.Signature, open = *m.Marks[i].Signature, bayou.Run{}
+		w.Proof.Signature, open = *m.Proofs[i].Signature, bayou.Run{}
 	}
 }
 
@@ -34,7 +34,7 @@ func (s *Sender) haveSpare(writes wire.Writes) []bool {
 	spare, later := make([]bool, len(writes)), map[bayou.Stream]*bayou.Write{}
 	for i, w := range slices.Backward(writes) {
 		next := later[w.Stream]
-		if delete(later, w.Stream); w.Proof == nil || w.HasOnlyPapers() {
+		if delete(later, w.Stream); w.Proof == nil || w.HasOnlyCredentials() {
 			continue
 		}
 		inRun := w.EndsRun() || i+1 < len(writes) && writes[i+1] == next && next.Stamp == w.Stamp

@@ -16,7 +16,7 @@ type distrusting struct {
 	stolen func(state.KeyID) bool
 }
 
-func (d distrusting) Examine(p *bayou.Papers) (Mandate, error) {
+func (d distrusting) Examine(p *bayou.Credentials) (Mandate, error) {
 	m, err := d.Notary.Examine(p)
 	if signed := m.Signed; err == nil && m.Voter {
 		m.Signed = func(chain bayou.Digest, signature bayou.Signature) bool {

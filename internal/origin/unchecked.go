@@ -49,8 +49,8 @@ func endsSoundly(n Notary, w *bayou.Write) bool {
 	if w.Proof == nil || w.Proof.Checked || !w.EndsRun() {
 		return w.EndsRun()
 	}
-	m, err := n.Examine(w.Proof.Papers)
-	return err != nil || m.Voter || m.Signed(extend(w.Proof.Before, w), w.Proof.Signature) // no wait mends bad papers
+	m, err := n.Examine(w.Proof.Credentials)
+	return err != nil || m.Voter || m.Signed(extend(w.Proof.Before, w), w.Proof.Signature) // no wait mends bad credentials
 }
 
 // ProveAll is Prove for a replica's messages. It holds back the writes at the end of a stream that only a later signature can prove.

@@ -72,7 +72,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	for _, prior := range known {
 		if prior.commit != 0 {
 			s.Saw(prior.commit)
-			a.history = sv.History.Mark()
+			a.history = sv.History.SyncPoint()
 		}
 		if prior.own {
 			s.Wrote(prior.waiting.Name)
@@ -125,24 +125,24 @@ func (sv *Service) sendAhead(c *WriteCall, id string, express *booking.Request) 
 
 // A copier adds the new copies of one call to one of the replica's two streams, in signed runs.
 type copier struct {
-	sv     *Service
-	signer *origin.Signer
-	second bool
-	papers map[state.Author]*bayou.Papers
-	next   bayou.Name
-	added  []*bayou.Write
+	sv          *Service
+	signer      *origin.Signer
+	second      bool
+	credentials map[state.Author]*bayou.Credentials
+	next        bayou.Name
+	added       []*bayou.Write
 }
 
 // newCopier does all that can fail, so that a batch is accepted whole.
 func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error) {
-	out = &copier{sv: sv, signer: sv.signer, second: second, papers: map[state.Author]*bayou.Papers{}, next: sv.db.log.Own()}
+	out = &copier{sv: sv, signer: sv.signer, second: second, credentials: map[state.Author]*bayou.Credentials{}, next: sv.db.log.Own()}
 	if second {
 		out.signer, out.next = sv.urgent, sv.db.log.Urgent()
 	}
 	out.next.Seq++
 	for i, w := range c.Writes {
 		if by := w.Request.By; i == 0 || by != c.Writes[i-1].Request.By {
-			if out.papers[by], err = out.signer.PapersOf(by, w.Request.Op, c.Token); err != nil {
+			if out.credentials[by], err = out.signer.CredentialsOf(by, w.Request.Op, c.Token); err != nil {
 				return nil, err
 			}
 		}
@@ -159,7 +159,7 @@ func (out *copier) add(id, body string, by state.Author) (w *bayou.Write) {
 	default:
 		w = log.Accept(id, body, out.sv.Wall())
 	}
-	out.signer.Add(w, out.papers[by])
+	out.signer.Add(w, out.credentials[by])
 	out.added = append(out.added, w)
 	out.next.Seq++
 	return w
@@ -178,9 +178,9 @@ func (out *copier) finish() (last bayou.Name, added bool) {
 // flushFor says what must be on disk before the writes are answered, and asks for that.
 func (sv *Service) flushFor(a *acceptance) {
 	// Even a retry waits for the disk: the copy that it found may not be there yet.
-	a.tail = sv.Tail.Mark()
+	a.tail = sv.Tail.SyncPoint()
 	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
-		a.history = sv.History.Mark() // so that a restart with no link gives the same results
+		a.history = sv.History.SyncPoint() // so that a restart with no link gives the same results
 	}
 	sv.db.flush.want(a.SyncPoint)
 }

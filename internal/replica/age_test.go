@@ -70,8 +70,8 @@ func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
 	l := g.hear(server, wire.Status{Hops: 2, Primary: "office"})
 	g.pass(time.Second, nil)
 	g.step(Full)
-	before := g.Tail.Mark()
-	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.peer.Status()) }); g.Tail.Mark() != before {
+	before := g.Tail.SyncPoint()
+	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.peer.Status()) }); g.Tail.SyncPoint() != before {
 		t.Error("it goes on writing")
 	}
 }

@@ -36,9 +36,9 @@ type archivist struct {
 	*env
 	db       *database
 	members  *membership
-	wholeAt  time.Duration // when a base was first found ready to be adopted, or zero
-	backedUp state.Season  // the last that a backup of this voter has; saved
-	saveUpTo *store.Mark   // of the tail, before the replica starts again. The shell saves the rest as it stops
+	wholeAt  time.Duration    // when a base was first found ready to be adopted, or zero
+	backedUp state.Season     // the last that a backup of this voter has; saved
+	saveUpTo *store.SyncPoint // of the tail, before the replica starts again. The shell saves the rest as it stops
 }
 
 // adoptAfter lets clients and neighbours that follow the log get past the archive, before the
@@ -61,7 +61,7 @@ func (a *archivist) noteBackedUp(s state.Season) {
 	if s == a.awaitsBackup() && s.Commit != 0 {
 		a.backedUp = s
 		saveNote(a.Tail, noteBackedUp, s)
-		a.db.flush.tail.want(a.Tail.Mark())
+		a.db.flush.tail.want(a.Tail.SyncPoint())
 	}
 }
 
@@ -86,7 +86,7 @@ func (a *archivist) conclude() {
 	}
 	if a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit {
 		if a.saveUpTo == nil { // it is fixed now, since a busy replica always has newer writes
-			a.saveUpTo = new(a.Tail.Mark())
+			a.saveUpTo = new(a.Tail.SyncPoint())
 			a.db.flush.tail.want(*a.saveUpTo)
 		}
 		a.out.StartAgain = a.out.StartAgain || a.db.flush.tail.saved >= *a.saveUpTo
@@ -162,7 +162,7 @@ func (a *archivist) keep(p wire.Part) bool {
 	if !a.History.Bases().Add(p) {
 		return false
 	}
-	a.db.flush.history.want(a.History.Mark())
+	a.db.flush.history.want(a.History.SyncPoint())
 	return true
 }
 

@@ -84,7 +84,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	}
 	for reader := bayou.NewPeer(); ; {
 		quota := antientropy.OfferQuota
-		quota.Papers = 0 // a file has no short spells to fit into
+		quota.Credentials = 0 // a file has no short spells to fit into
 		writes := c.db.log.Offer(reader, quota)
 		if len(writes) == 0 {
 			return s, nil
@@ -237,7 +237,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 		c.start.refill.caughtUp(false)
 		c.db.mark.seekWrite(c.db.log.Held, true)
 	}
-	point := SyncPoint{tail: c.Tail.Mark(), history: c.History.Mark()}
+	point := SyncPoint{tail: c.Tail.SyncPoint(), history: c.History.SyncPoint()}
 	c.db.flush.want(point)
 	return point, nil
 }

@@ -24,7 +24,7 @@ type contact struct {
 	at      time.Duration
 	commit  bayou.CSN
 	waiting uint32
-	// Only a voter's own contacts are passed on. Hearsay would look fresher at each hop.
+	// Only a voter's own contacts are passed on. Those of others would look fresher at each hop.
 	own   bool
 	saved bool
 }

@@ -19,18 +19,18 @@ import (
 //
 // A voter that lacks the origin's signature notes on whose word it has a write, and passes that on with it.
 
-// A hearing is how some writes have come to a voter: under another's papers, or else on its bare word.
+// A hearing is how some writes have come to a voter: under another's credentials, or else on its bare word.
 type hearing struct {
 	stream bayou.Stream
-	under  *bayou.Papers
+	under  *bayou.Credentials
 	from   state.KeyID
 }
 
 // hearingsMax bounds the notes that are at hand. The same ones are made again.
 const hearingsMax = 4096
 
-// noteHearsay gives the writes that have reached a voter the proofs with which it is to keep them.
-func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
+// noteSecondhand gives the writes that have reached a voter the proofs with which it is to keep them.
+func (r *Replica) noteSecondhand(from auth.Key, writes []*bayou.Write) {
 	// A revoked voter that still has its seat would otherwise cause one start after another, here or at itself.
 	barred := r.db.revocations.Barred()
 	exempt := barred.Signatures(r.Credential.ID) || from.Role == wire.Voter && barred.Signatures(from.ID)
@@ -45,14 +45,14 @@ func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
 		case exempt, w.Proof == origin.Proven:
 			w.Proof = nil
 		case w.Proof != nil:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers})
+			w.Proof = r.db.secondhand(hearing{stream: w.Stream, under: w.Proof.Credentials})
 		case from.Role == wire.Voter && !routine:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID})
+			w.Proof = r.db.secondhand(hearing{stream: w.Stream, from: from.ID})
 		}
 	}
 }
 
-func (db *database) hearsay(h hearing) *bayou.Proof {
+func (db *database) secondhand(h hearing) *bayou.Proof {
 	if db.hearings == nil || len(db.hearings) >= hearingsMax {
 		db.hearings = map[hearing]*bayou.Proof{}
 	}
@@ -61,14 +61,14 @@ func (db *database) hearsay(h hearing) *bayou.Proof {
 		if h.under != nil {
 			sources = db.Proofs.Vouchers(h.under)
 		}
-		db.hearings[h] = bayou.Hearsay(db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...))
+		db.hearings[h] = bayou.Secondhand(db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...))
 	}
 	return db.hearings[h]
 }
 
 // disowned returns a test for such writes.
 func (db *database) disowned() func(*bayou.Write) bool {
-	barred, judged := db.revocations.Barred(), map[*bayou.Papers]bool{}
+	barred, judged := db.revocations.Barred(), map[*bayou.Credentials]bool{}
 	if !barred.AnySignatures() {
 		return func(*bayou.Write) bool { return false }
 	}
@@ -76,10 +76,10 @@ func (db *database) disowned() func(*bayou.Write) bool {
 		if w.Proof == nil {
 			return false
 		}
-		stolen, known := judged[w.Proof.Papers]
+		stolen, known := judged[w.Proof.Credentials]
 		if !known {
-			stolen = slices.ContainsFunc(db.Proofs.Vouchers(w.Proof.Papers), barred.Signatures)
-			judged[w.Proof.Papers] = stolen
+			stolen = slices.ContainsFunc(db.Proofs.Vouchers(w.Proof.Credentials), barred.Signatures)
+			judged[w.Proof.Credentials] = stolen
 		}
 		return stolen
 	}
@@ -105,7 +105,7 @@ func (db *database) seekDisowned(final []state.Revoked) {
 // startAgainIfDisowned waits until the revocation is on disk, where the next start will find it.
 func (db *database) startAgainIfDisowned() {
 	if db.holdsDisowned && db.loaded {
-		db.flush.tail.want(db.Tail.Mark())
+		db.flush.tail.want(db.Tail.SyncPoint())
 		db.out.StartAgain = db.out.StartAgain || db.flush.tail.saved >= db.revokedSaved
 	}
 }

@@ -83,7 +83,7 @@ func (r *Replica) meetOtherLog(peer string, vouchedBy state.Credential, at bayou
 
 func (r *Replica) saveDispute() {
 	saveNote(r.Tail, noteDispute, r.dispute)
-	r.db.flush.tail.want(r.Tail.Mark())
+	r.db.flush.tail.want(r.Tail.SyncPoint())
 }
 
 // borneOut reports whether the replica's log is that of a primary. No link lasts between two logs, so it is enough to be in touch.

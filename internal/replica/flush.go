@@ -22,12 +22,12 @@ type flusher struct {
 
 // syncing is how far one store has come.
 type syncing struct {
-	saved, wanted store.Mark
+	saved, wanted store.SyncPoint
 	busy          bool
 	waited        time.Duration // for the sync that is under way, without this replica's own pauses
 }
 
-func (s *syncing) want(m store.Mark) { s.wanted = max(s.wanted, m) }
+func (s *syncing) want(m store.SyncPoint) { s.wanted = max(s.wanted, m) }
 
 // begin reports whether a sync is to start now.
 func (s *syncing) begin() bool {
@@ -38,7 +38,7 @@ func (s *syncing) begin() bool {
 	return true
 }
 
-func (s *syncing) end(m store.Mark) {
+func (s *syncing) end(m store.SyncPoint) {
 	if !s.busy || m < s.saved {
 		panic(fmt.Sprintf("replica: a sync ends at mark %d, from %+v", m, *s))
 	}
@@ -81,18 +81,18 @@ func (f *flusher) flowing(now, committedAt, lull time.Duration) bool {
 // pace asks for the syncs that nobody is waiting for.
 func (f *flusher) pace(now, committedAt time.Duration, tail *store.Tail, history *store.History) {
 	affordable := f.spentUntil-now < flushBurst*flushEvery
-	if mark := history.Mark(); mark > f.history.wanted && (affordable || !f.flowing(now, committedAt, flushLull) || history.Backlog() >= flushBacklog) {
+	if mark := history.SyncPoint(); mark > f.history.wanted && (affordable || !f.flowing(now, committedAt, flushLull) || history.Backlog() >= flushBacklog) {
 		f.spentUntil = min(max(f.spentUntil, now)+flushEvery, now+(flushBurst+1)*flushEvery)
 		f.history.want(mark)
 	}
 	if now-f.tailAt >= flushEvery && tail.Dirty() {
 		f.tailAt = now
-		f.tail.want(tail.Mark())
+		f.tail.want(tail.SyncPoint())
 	}
 }
 
 // A SyncPoint is a place in each of the two stores. The zero value is their beginning.
-type SyncPoint struct{ tail, history store.Mark }
+type SyncPoint struct{ tail, history store.SyncPoint }
 
 func (f *flusher) want(p SyncPoint) {
 	f.tail.want(p.tail)
@@ -108,7 +108,7 @@ func (sv *Service) Durable(p SyncPoint) bool {
 // a crash could make a final booking unknown again, at a replica that may then be cut off for days.
 type Shown struct {
 	commit   bayou.CSN
-	receipts store.Mark // of the tail
+	receipts store.SyncPoint // of the tail
 }
 
 // Shown covers the calls so far, and asks for the syncs that they need.
@@ -119,7 +119,7 @@ func (sv *Service) Shown() Shown {
 		s.commit = max(s.commit, db.receipts.needs(name, commit))
 	}
 	if s.commit > sv.History.Synced() {
-		db.flush.history.want(sv.History.Mark())
+		db.flush.history.want(sv.History.SyncPoint())
 	}
 	return s
 }

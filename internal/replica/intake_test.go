@@ -120,7 +120,7 @@ func TestARangeWaitsForAllThatItHasPassedAndOutlastsItsLink(t *testing.T) {
 	g.pass(time.Minute, nil)
 	l := g.greeted(neighbour)
 	g.say(l, wire.Offer{Range: 1, Spans: []wire.Span{{Stream: 7, First: 1, Count: 1}, {Stream: 9, First: 1, Count: 2}}})
-	if wants := only[wire.Want](g.sent(l)); len(wants) != 1 || !slices.Equal(wants[0].Skip, []uint64{0, 1}) {
+	if wants := only[wire.RangeRequest](g.sent(l)); len(wants) != 1 || !slices.Equal(wants[0].Skip, []uint64{0, 1}) {
 		t.Errorf("a new link is answered %+v", wants)
 	}
 	if g.say(l, wire.Writes{honestWrite(7, 1)}); g.db.log.Held(9) != 0 {
@@ -137,7 +137,7 @@ func TestAWriteThatCannotBeTakenDoesNotCostEveryNeighbourATurn(t *testing.T) {
 	const laptops, forked = 16, bayou.Stream(9)
 	signed := func(seq uint64, stamp bayou.Stamp) *bayou.Write {
 		w := honestWrite(forked, seq)
-		w.Stamp, w.Proof = stamp, &bayou.Proof{Signature: bayou.Signature{1}, Papers: bayou.NewPapers(forked, "his")}
+		w.Stamp, w.Proof = stamp, &bayou.Proof{Signature: bayou.Signature{1}, Credentials: bayou.NewCredentials(forked, "his")}
 		return w
 	}
 	backlog := wire.Writes{signed(1, 1), signed(2, 2)}

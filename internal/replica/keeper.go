@@ -31,10 +31,10 @@ type keeper struct {
 	census  *census
 
 	book    keeperBook
-	savedAt store.Mark     // of the tail, once that has the book
-	saved   []state.Keeper // the borrowers that are on disk
-	loan    string         // as in wire.Status
-	named   bool           // a voter has given it book.Laptops in this run
+	savedAt store.SyncPoint // of the tail, once that has the book
+	saved   []state.Keeper  // the borrowers that are on disk
+	loan    string          // as in wire.Status
+	named   bool            // a voter has given it book.Laptops in this run
 
 	// watchedFrom is the commit from which this run has seen all borrowers for itself, or zero. What a book says of
 	// the time before proves nothing, since the whole machine may have been put back to a copy.
@@ -86,7 +86,7 @@ func (k *keeper) load() error {
 
 func (k *keeper) save() {
 	saveNote(k.Tail, noteKeeper, k.book)
-	k.savedAt = k.Tail.Mark()
+	k.savedAt = k.Tail.SyncPoint()
 	k.db.flush.tail.want(k.savedAt)
 }
 

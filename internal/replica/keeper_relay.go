@@ -25,7 +25,7 @@ func (r *Replica) askForLaptops(up *Link, p wire.Presence) {
 	}
 	s.question = laptopQuestion{term: p.Term, count: p.Count, news: r.census.news}
 	linked := slices.DeleteFunc(r.census.reports(), func(e wire.Report) bool { return !e.Linked || e.Site != r.Self.Site })
-	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), censusShareMax)], Papers: p.Papers}
+	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), censusShareMax)], Credentials: p.Credentials}
 	m.Signature = r.Proofs.Sign(m.Statement())
 	up.session.Send(m)
 }
@@ -50,7 +50,7 @@ func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
 
 // signerOf returns who has signed a message, unless that is nobody or a revoked replica.
 func (r *Replica) signerOf(m wire.Laptops) (key state.KeyID, voter bool) {
-	signer, err := r.Proofs.Examine(bayou.NewPapers(m.Stream, string(m.Papers)))
+	signer, err := r.Proofs.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
 	if err != nil || !signer.Signed(m.Statement(), m.Signature) || r.db.log.Tables().ShutsOut(state.Credential{ID: signer.Key, Issuer: signer.Author.Via.Issuer}) {
 		return key, false
 	}
@@ -74,7 +74,7 @@ func (r *Replica) answerLaptops(l *Link, m *wire.Laptops) *Link {
 		if !r.census.isSaved() {
 			return nil
 		}
-		m.Answer, m.List, m.Papers = true, namesFor(h.Site, r.steward.liveLaptops()), []byte(r.Proofs.Vouch(m.Stream).Text)
+		m.Answer, m.List, m.Credentials = true, namesFor(h.Site, r.steward.liveLaptops()), []byte(r.Proofs.Vouch(m.Stream).Text)
 		m.Signature = r.Proofs.Sign(m.Statement())
 		return l
 	}

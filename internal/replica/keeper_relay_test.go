@@ -65,8 +65,8 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 	q, invented := post.steward.question, wire.Census{{Name: "invented", Site: "ridge", Role: wire.Laptop, Key: keyOf("invented")}}
 	signed := func(by *machine, answer bool) wire.Laptops {
 		m := wire.Laptops{Answer: answer, Stream: post.steward.signer.Stream(), Term: q.term, Count: q.count, List: invented}
-		if m.Papers = []byte(by.Proofs.Vouch(m.Stream).Text); by != hq {
-			m.Stream, m.Papers = by.steward.signer.Stream(), []byte(must(by.steward.signer.OwnPapers(by.steward.author())).Text)
+		if m.Credentials = []byte(by.Proofs.Vouch(m.Stream).Text); by != hq {
+			m.Stream, m.Credentials = by.steward.signer.Stream(), []byte(must(by.steward.signer.OwnCredentials(by.steward.author())).Text)
 		}
 		m.Signature = by.Proofs.Sign(m.Statement())
 		return m

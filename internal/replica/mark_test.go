@@ -7,7 +7,7 @@ import (
 )
 
 func TestMarkLeavesOutAWriteThatCameDuringTheSync(t *testing.T) {
-	k := newMarkKeeper(FolderMark{}, 0, nil)
+	k := newMarkKeeper(HighWaterMark{}, 0, nil)
 	first, second := bayou.Name{Stream: 7, Seq: 1}, bayou.Name{Stream: 7, Seq: 2}
 	k.added(first, 1)
 	if m := k.advance(); m != nil {
@@ -25,7 +25,7 @@ func TestFolderIsOldUntilTheMarkedCommitIsBothSyncedAndShown(t *testing.T) {
 		synced, shown bayou.CSN
 		old           bool
 	}{{9, 10, true}, {10, 9, true}, {10, 10, false}} {
-		k := newMarkKeeper(FolderMark{Commit: 10}, 5, nil)
+		k := newMarkKeeper(HighWaterMark{Commit: 10}, 5, nil)
 		k.commitsSynced(c.synced)
 		if k.seekCommits(c.shown); k.old() != c.old || k.advance() != nil {
 			t.Errorf("%+v: old is %v, and the mark is %+v", c, k.old(), k.mark)
@@ -34,7 +34,7 @@ func TestFolderIsOldUntilTheMarkedCommitIsBothSyncedAndShown(t *testing.T) {
 }
 
 func TestASyncDuringAStartDoesNotSetTheMarkBack(t *testing.T) {
-	k := newMarkKeeper(FolderMark{Commit: 376}, 376, nil)
+	k := newMarkKeeper(HighWaterMark{Commit: 376}, 376, nil)
 	k.commitsSynced(44)
 	if mark := k.advance(); mark != nil {
 		t.Errorf("the mark went to %+v", *mark)

@@ -29,8 +29,8 @@ func (r *Replica) sendPresenceIfDue() {
 		return
 	}
 	s.signedBeacon = b
-	if papers, err := s.signer.OwnPapers(s.author()); err == nil {
-		m := wire.Presence{Stream: s.signer.Stream(), Papers: []byte(papers.Text), Term: b.Term, Count: b.Count}
+	if credentials, err := s.signer.OwnCredentials(s.author()); err == nil {
+		m := wire.Presence{Stream: s.signer.Stream(), Credentials: []byte(credentials.Text), Term: b.Term, Count: b.Count}
 		if s.reliesUnheard() {
 			m.Relied = r.db.head()
 		}
@@ -61,7 +61,7 @@ func (r *Replica) receivePresence(l *Link, m wire.Presence) {
 		}
 		return
 	}
-	signer, err := r.Proofs.Examine(bayou.NewPapers(m.Stream, string(m.Papers)))
+	signer, err := r.Proofs.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
 	if err == nil && r.db.space == Plenty && signer.Signed(m.Statement(), m.Signature) {
 		r.steward.hearFrom(signer.Author.Name, signer.Key, m.Relied)
 	}

@@ -23,7 +23,7 @@ type receiptFile struct {
 	log    *bayou.Log
 	filed  []filedReceipts // in the order in which they came
 	next   uint64          // the number of the next
-	saved  store.Mark      // of the tail, once that has them all
+	saved  store.SyncPoint // of the tail, once that has them all
 	pruned bayou.CSN       // the rest may build on any commit up to here
 
 	// A restart finds the final results of each stream up to here, once the tail is saved and the history has the commit restsOn.
@@ -64,7 +64,7 @@ func (rf *receiptFile) take(m wire.Receipts, from *Link) bayou.Size {
 	fresh := rf.log.TakeReceipts(m.List)
 	if fresh.Entries > 0 {
 		rf.Tail.SetNote(rf.file(m, from).note(), m.Packed)
-		rf.saved, rf.out.Moved = rf.Tail.Mark(), true
+		rf.saved, rf.out.Moved = rf.Tail.SyncPoint(), true
 	}
 	return fresh
 }
@@ -181,7 +181,7 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {
-		r.db.flush.tail.want(r.Tail.Mark()) // at once, like a commit
+		r.db.flush.tail.want(r.Tail.SyncPoint()) // at once, like a commit
 		if l.peer.Far() || l.peer == r.router.Source() {
 			r.router.Fed(fresh.Bytes, r.Now())
 		}

@@ -38,7 +38,7 @@ func (f *refill) load() error {
 	f.noted = f.Tail.Note(noteRefill) != nil
 	f.underWay = f.noted
 	err := loadNote(f.Tail, noteRefill, &f.goal)
-	if f.Mark == (FolderMark{}) && !f.goal.Unmarked {
+	if f.Mark == (HighWaterMark{}) && !f.goal.Unmarked {
 		f.goal = refillGoal{}
 	}
 	return err
@@ -52,7 +52,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 		return
 	}
 	goal := f.goal
-	goal.Unmarked = goal.Unmarked && f.db.mark.mark == FolderMark{}
+	goal.Unmarked = goal.Unmarked && f.db.mark.mark == HighWaterMark{}
 	for _, l := range open {
 		if b := router.Beacon(); b != nil {
 			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))
@@ -68,7 +68,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 	if goal != f.goal && f.db.space != Full {
 		f.goal, f.noted = goal, true
 		saveNote(f.Tail, noteRefill, goal)
-		f.db.flush.tail.want(f.Tail.Mark())
+		f.db.flush.tail.want(f.Tail.SyncPoint())
 	}
 }
 

@@ -40,7 +40,7 @@ func TestRefillEndsWithoutCommitsThatWereGivenUp(t *testing.T) {
 		"the primary has no more": func(g *rig) {
 			g.passWithBeacons(time.Second, g.reach(office, wire.Status{Commit: g.db.head(), Hops: 1, Primary: office.Name, Ready: true}), g.db.head())
 		},
-		"the mark is deleted": func(g *rig) { g.cfg.Mark = FolderMark{}; g.switchOn() },
+		"the mark is deleted": func(g *rig) { g.cfg.Mark = HighWaterMark{}; g.switchOn() },
 	} {
 		g := halfRefilled(t, office)
 		giveUp(g)
@@ -89,7 +89,7 @@ func TestBackupAtAMachineThatHasNeverRunIsNotServed(t *testing.T) {
 	g.commit(someLog.blocks[0])
 	g.pass(2*aloneAfterLaptop, nil)
 	g.reclaim()
-	g.cfg.Mark = FolderMark{}
+	g.cfg.Mark = HighWaterMark{}
 	if g.switchOn().pass(time.Minute, nil); g.start.ready {
 		t.Fatal("it serves the backup")
 	}

@@ -55,23 +55,23 @@ func (r *Replica) receiveOffer(l *Link, m wire.Offer) error {
 		m.Path = path
 		up.session.Send(m)
 	} else {
-		sendWant(l, r.intake.Answer(sender, m, kind, r.Now()))
+		sendRangeRequest(l, r.intake.Answer(sender, m, kind, r.Now()))
 	}
 	return nil
 }
 
-func (r *Replica) receiveWant(l *Link, m wire.Want) {
+func (r *Replica) receiveRangeRequest(l *Link, m wire.RangeRequest) {
 	if len(m.Path) == 0 {
-		l.session.HearWant(m, r.Now())
+		l.session.HearRangeRequest(m, r.Now())
 	} else if down, path := r.pathDown(m.Path); down != nil && l.inGroup() {
 		m.Path = path
-		sendWant(down, m)
+		sendRangeRequest(down, m)
 	}
 }
 
-func sendWant(l *Link, m wire.Want) {
+func sendRangeRequest(l *Link, m wire.RangeRequest) {
 	if len(m.Path) == 0 {
-		l.session.SendWant(m)
+		l.session.SendRangeRequest(m)
 	} else {
 		l.session.Send(m)
 	}

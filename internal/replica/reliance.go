@@ -79,7 +79,7 @@ func (r *reliance) tick(horizon bayou.CSN) {
 	if r.kept != r.noted && !onlyGrown && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
 		r.noted = r.kept
 		saveNote(r.Tail, noteReliance, r.kept)
-		r.db.flush.tail.want(r.Tail.Mark())
+		r.db.flush.tail.want(r.Tail.SyncPoint())
 	}
 }
 

@@ -403,7 +403,7 @@ func (g *rig) offeredOn(l *Link) (ids []string) {
 		messages := g.sent(l)
 		ids = append(ids, idsIn(messages...)...)
 		for _, offer := range only[wire.Offer](messages) {
-			g.say(l, wire.Want{Range: offer.Range, Skip: make([]uint64, len(offer.Spans))})
+			g.say(l, wire.RangeRequest{Range: offer.Range, Skip: make([]uint64, len(offer.Spans))})
 		}
 	})
 	return ids

@@ -13,9 +13,9 @@ import (
 // The voter tells the group that its history is durable only while that file names the present members.
 type rosterFile struct {
 	kept    commit.Roster
-	durable store.Mark    // of the history
-	failed  error         // of the last try at saving the file
-	retryAt time.Duration // if that has failed
+	durable store.SyncPoint // of the history
+	failed  error           // of the last try at saving the file
+	retryAt time.Duration   // if that has failed
 }
 
 const saveRosterAgainAfter = time.Second
@@ -27,7 +27,7 @@ func (f *rosterFile) namesMembersOf(r commit.Roster) bool {
 }
 
 // saved tells the group that the history is durable up to a mark, once the present roster is saved.
-func (v *voter) saved(mark store.Mark) {
+func (v *voter) saved(mark store.SyncPoint) {
 	file, roster := &v.rosterFile, v.group.Roster()
 	file.durable = max(file.durable, mark)
 	switch {
@@ -40,7 +40,7 @@ func (v *voter) saved(mark store.Mark) {
 	}
 }
 
-func (v *voter) saveRoster(mark store.Mark) {
+func (v *voter) saveRoster(mark store.SyncPoint) {
 	file, roster := &v.rosterFile, v.group.Roster()
 	file.retryAt = v.Now() + saveRosterAgainAfter
 	v.out.start(Job{Lane: SavingHistory, Run: func(emit func(Input) bool) error {

@@ -21,7 +21,7 @@ func TestStatusSaysWhenNoWriteIsTaken(t *testing.T) {
 
 func TestADiskThatHangsRaisesAnAlarmUntilItAnswers(t *testing.T) {
 	g := newLaptop(t)
-	g.call(func() { g.Tail.SetNote("any", []byte("thing")); g.db.flush.tail.want(g.Tail.Mark()) })
+	g.call(func() { g.Tail.SetNote("any", []byte("thing")); g.db.flush.tail.want(g.Tail.SyncPoint()) })
 	g.now += time.Hour
 	if g.step(Tick{}); g.report().Status().Alarm != "" {
 		t.Error("a pause of the machine is blamed on its disk")

@@ -58,8 +58,8 @@ type succession struct {
 	// A machine that has claimed the key at this start outbids any other until it has followed a primary,
 	// since its clock may be behind. After a restart it no longer does: it may have been replaced meanwhile.
 	claiming  bool
-	hasOutbid bool       // it does so only once, or two that wait for a force would take turns for ever
-	outbids   store.Mark // of the tail, once that says to claim the key at the next start
+	hasOutbid bool            // it does so only once, or two that wait for a force would take turns for ever
+	outbids   store.SyncPoint // of the tail, once that says to claim the key at the next start
 
 	changes, saving, saved int // of a voter's file
 	awaited                int // the last of those changes that the commit group waits for
@@ -249,7 +249,7 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 		return err
 	}
 	s.note()
-	r.db.flush.tail.want(r.Tail.Mark())
+	r.db.flush.tail.want(r.Tail.SyncPoint())
 	if r.isVoter() {
 		s.changes++
 		s.awaited = s.changes
@@ -279,14 +279,14 @@ func (r *Replica) concludeSuccession() {
 		s.keep(r.voter.group.Record())
 	}
 	if s.saving == s.saved && s.saved < s.changes {
-		r.db.flush.tail.want(r.Tail.Mark())
+		r.db.flush.tail.want(r.Tail.SyncPoint())
 		s.saveFile(SavingTail)
 	}
 	switch {
 	case !s.claiming || s.hasOutbid || r.voter == nil:
 	case s.replaced() && s.outbids == 0:
 		saveNote(r.Tail, noteClaiming, true)
-		s.outbids = r.Tail.Mark()
+		s.outbids = r.Tail.SyncPoint()
 		r.db.flush.tail.want(s.outbids)
 	case s.replaced():
 		r.out.StartAgain = r.out.StartAgain || r.db.flush.tail.saved >= s.outbids // since it must poll the voters anew

@@ -90,8 +90,8 @@ func TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse(t *testing.T) {
 		return byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(name), Issued: true}})
 	}
 	vouched := func(voter string, name bayou.Name, body string) *bayou.Write {
-		papers := origintest.Notary{Name: voter, Voter: true}.Vouch(name.Stream)
-		return &bayou.Write{Name: name, Stamp: 1 << 61, ID: voter + ":1", Body: body, Proof: &bayou.Proof{Papers: papers, Signature: bayou.Signature{1}}}
+		credentials := origintest.Notary{Name: voter, Voter: true}.Vouch(name.Stream)
+		return &bayou.Write{Name: name, Stamp: 1 << 61, ID: voter + ":1", Body: body, Proof: &bayou.Proof{Credentials: credentials, Signature: bayou.Signature{1}}}
 	}
 	honest, forged := vouched("honest", bayou.Name{Stream: 7, Seq: 1}, cancelBody), vouched("stolen", bayou.Name{Stream: own.Stream, Seq: 2}, revoke(neighbour.Name))
 	startAgain := false
@@ -148,13 +148,13 @@ func TestVotersPassOnOnWhoseWordTheyHaveAWrite(t *testing.T) {
 	n.start(second)
 	n.crash(first)
 	n.run(time.Second)
-	if w := second.db.log.Find(forged); !w.IsHearsay() || !slices.Contains(second.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
+	if w := second.db.log.Find(forged); !w.IsSecondhand() || !slices.Contains(second.Proofs.Vouchers(w.Proof.Credentials), keyOf(stolenVoter.Name)) {
 		t.Errorf("the second voter has it under %+v", w.Proof)
 	}
 }
 
 // The second voter has it from the first while both are cut off, and will keep it if the first is revoked.
-func TestAVotersOwnWriteIsNoHearsayAtAnother(t *testing.T) {
+func TestAVotersOwnWriteIsNotSecondhandAtAnother(t *testing.T) {
 	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, "b", "c")
 	g.switchOn()
 	w := &bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "e41:1", Body: cancelBody, Proof: origin.Proven}
@@ -198,7 +198,7 @@ func TestAVoterKeepsOnWhoseWordItHasAWrite(t *testing.T) {
 	g.switchOn()
 	forged := bayou.Name{Stream: 7, Seq: 1}
 	g.say(g.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: forged, ID: "forged:1", Body: cancelBody}})
-	if w := g.db.log.Find(forged); !w.IsHearsay() || !slices.Contains(g.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
+	if w := g.db.log.Find(forged); !w.IsSecondhand() || !slices.Contains(g.Proofs.Vouchers(w.Proof.Credentials), keyOf(stolenVoter.Name)) {
 		t.Errorf("a voter that is cut off has a stolen voter's write under %+v", w.Proof)
 	}
 }

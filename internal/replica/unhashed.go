@@ -30,7 +30,7 @@ func (v *voter) seekHashes(fresh bayou.Block) {
 		l.askedForHashes = ""
 	}
 	saveNote(v.Tail, noteUnhashed, v.unhashed)
-	v.db.flush.tail.want(v.Tail.Mark())
+	v.db.flush.tail.want(v.Tail.SyncPoint())
 }
 
 func (v *voter) lacksHash(c bayou.CSN) bool { return v.hashAt(c) == lostHash }

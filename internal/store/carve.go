@@ -66,13 +66,13 @@ func (c *cursor) counted() []byte {
 // A log is blocks, each of which starts with a header, even in the middle of a batch.
 const logBlockSize, logHeaderSize = 32 << 10, 19
 
-// carveLog looks for writes, papers and a history's bodies, which never change. It may also find records of an earlier log, since Pebble writes new logs over old ones.
+// carveLog looks for writes, credentials and a history's bodies, which never change. It may also find records of an earlier log, since Pebble writes new logs over old ones.
 func carveLog(file []byte, found func(Pair)) {
 	var data []byte
 	for at := 0; at+logHeaderSize < len(file); at += logBlockSize {
 		data = append(data, file[at+logHeaderSize:min(at+logBlockSize, len(file))]...)
 	}
-	for _, k := range []string{piece{}.key(), key(papersPrefix, 0, 0), key(sparePapersPrefix, 0, 0), key(bodiesPrefix, 0, 0)} {
+	for _, k := range []string{piece{}.key(), key(credentialsPrefix, 0, 0), key(spareCredentialsPrefix, 0, 0), key(bodiesPrefix, 0, 0)} {
 		for at := range occurrences(data, string([]byte{byte(pebble.InternalKeyKindSet), byte(len(k)), k[0]})) {
 			c := cursor{data: data[at+1:]}
 			if p := (Pair{string(c.counted()), c.counted()}); isSound(p) {

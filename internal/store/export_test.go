@@ -63,11 +63,11 @@ func TallyOfBatch(number uint64) []byte { return tally{count: 1, highest: number
 
 var PackPiece, UnpackPiece = packPiece, unpackPiece
 
-// Dirty reports whether a Flush would return a higher mark than the last one did.
+// Dirty reports whether a Flush would return a higher sync point than the last one did.
 func (h *History) Dirty() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.mark > h.flushed
+	return h.point > h.flushed
 }
 
 var AsTables = asTables

@@ -18,12 +18,12 @@ type GroupChange struct {
 
 // SaveGroup buffers a change, and keeps its slices. The change becomes durable together
 // with every block appended before it, so the group's snapshot is never ahead of the history.
-func (h *History) SaveGroup(c GroupChange) Mark {
+func (h *History) SaveGroup(c GroupChange) SyncPoint {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.changes = append(h.changes, c)
-	h.mark++
-	return h.mark
+	h.point++
+	return h.point
 }
 
 // LoadGroup returns the state of the commit group as of the last Flush.

@@ -176,8 +176,8 @@ func checkFlush(t *testing.T, h *store.History, from, to bayou.CSN) {
 	for c := from + 1; c <= to; c++ {
 		want[nameAt(c).Stream] = nameAt(c).Seq
 	}
-	if mark, got, err := h.Flush(); err != nil || mark != h.Mark() || !maps.Equal(got, want) {
-		t.Fatalf("Flush = %d, %v, %v; want %d, %v", mark, got, err, h.Mark(), want)
+	if point, got, err := h.Flush(); err != nil || point != h.SyncPoint() || !maps.Equal(got, want) {
+		t.Fatalf("Flush = %d, %v, %v; want %d, %v", point, got, err, h.SyncPoint(), want)
 	}
 }
 

@@ -44,9 +44,9 @@ type Edit struct {
 	Value    []byte
 }
 
-// A Mark counts the calls that buffered something in a Tail or a History. Whatever was
-// buffered at a mark is durable once Flush has returned that mark or a higher one.
-type Mark uint64
+// A SyncPoint counts the calls that buffered something in a Tail or a History. Whatever was
+// buffered at a sync point is durable once Flush has returned that sync point or a higher one.
+type SyncPoint uint64
 
 // errCorrupt marks stored data that is not what was written, in either store.
 var errCorrupt = errors.New("corrupt data")

@@ -11,7 +11,7 @@ func (h *History) MendHash(csn bayou.CSN, hash bayou.BodyHash) {
 	defer h.mu.Unlock()
 	h.mended[csn] = hash
 	h.extras = append(h.extras, put(key(mendedPrefix, uint64(csn)), hash[:]))
-	h.mark++
+	h.point++
 }
 
 func loadMended(kv KV) (map[bayou.CSN]bayou.BodyHash, error) {

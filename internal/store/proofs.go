@@ -11,11 +11,11 @@ import (
 )
 
 // A stored piece is a count, that many proofs, and then its packed writes. The count is zero
-// at a voter, except for hearsay. Proofs are stored whole, so that a start neither hashes nor verifies.
+// at a voter, except for secondhand writes. Proofs are stored whole, so that a start neither hashes nor verifies.
 //
-//	proof = chain before, hash of the papers, 1 and the signature or else 0
+//	proof = chain before, hash of the credentials, 1 and the signature or else 0
 //
-// Papers are deleted with the last piece of their stream. They are stored twice, on either side of the
+// Credentials are deleted with the last piece of their stream. They are stored twice, on either side of the
 // pieces, since all of an author's writes are useless without them.
 
 const proofBytesMin = len(bayou.Digest{}) + 8 + 1
@@ -26,7 +26,7 @@ func packPiece(ws []*bayou.Write) []byte {
 	}
 	b := binary.AppendUvarint(nil, uint64(len(ws)))
 	for _, w := range ws {
-		b = appendNumbers(append(b, w.Proof.Before[:]...), w.Proof.Papers.ID.Hash)
+		b = appendNumbers(append(b, w.Proof.Before[:]...), w.Proof.Credentials.ID.Hash)
 		if w.EndsRun() {
 			b = append(append(b, 1), w.Proof.Signature[:]...)
 		} else {
@@ -36,7 +36,7 @@ func packPiece(ws []*bayou.Write) []byte {
 	return append(b, wire.PackWrites(ws)...)
 }
 
-func unpackPiece(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Write, error) {
+func unpackPiece(b []byte, credentials map[bayou.CredentialsID]*bayou.Credentials) ([]*bayou.Write, error) {
 	count, n := binary.Uvarint(b)
 	if n <= 0 || count > bayou.BlockEntriesMax {
 		return nil, errors.New("a bad count of proofs")
@@ -62,70 +62,72 @@ func unpackPiece(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Wr
 		return nil, fmt.Errorf("%d proofs for %d writes", count, len(ws))
 	}
 	for i := range proofs {
-		if proofs[i].Papers = papers[bayou.PapersID{Stream: ws[i].Stream, Hash: hashes[i]}]; proofs[i].Papers == nil {
-			return nil, errors.New("a write's papers are missing")
+		if proofs[i].Credentials = credentials[bayou.CredentialsID{Stream: ws[i].Stream, Hash: hashes[i]}]; proofs[i].Credentials == nil {
+			return nil, errors.New("a write's credentials are missing")
 		}
 		ws[i].Proof = &proofs[i]
 	}
 	return ws, nil
 }
 
-func papersKey(prefix byte, id bayou.PapersID) string { return key(prefix, uint64(id.Stream), id.Hash) }
-
-func putPapers(prefix byte, p *bayou.Papers) Edit {
-	return put(papersKey(prefix, p.ID), []byte(p.Text))
+func credentialsKey(prefix byte, id bayou.CredentialsID) string {
+	return key(prefix, uint64(id.Stream), id.Hash)
 }
 
-func parsePapers(p Pair) (*bayou.Papers, error) {
-	var id bayou.PapersID
+func putCredentials(prefix byte, p *bayou.Credentials) Edit {
+	return put(credentialsKey(prefix, p.ID), []byte(p.Text))
+}
+
+func parseCredentials(p Pair) (*bayou.Credentials, error) {
+	var id bayou.CredentialsID
 	err := readNumbers([]byte(p.Key[1:]), (*uint64)(&id.Stream), &id.Hash)
-	return &bayou.Papers{ID: id, Text: string(p.Value)}, err
+	return &bayou.Credentials{ID: id, Text: string(p.Value)}, err
 }
 
-func loadPapers(kv KV) (map[bayou.PapersID]*bayou.Papers, error) {
-	all := map[bayou.PapersID]*bayou.Papers{}
-	for p, err := range scan(kv, key(papersPrefix), key(papersPrefix+1)) {
+func loadCredentials(kv KV) (map[bayou.CredentialsID]*bayou.Credentials, error) {
+	all := map[bayou.CredentialsID]*bayou.Credentials{}
+	for p, err := range scan(kv, key(credentialsPrefix), key(credentialsPrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		papers, err := parsePapers(p)
+		credentials, err := parseCredentials(p)
 		if err != nil {
 			return nil, err
 		}
-		all[papers.ID] = papers
+		all[credentials.ID] = credentials
 	}
 	return all, nil
 }
 
-// storedPapers are those on disk or on their way there, each with the number of writes that have used it.
-type storedPapers map[bayou.Stream]map[bayou.PapersID]int
+// storedCredentials are those on disk or on their way there, each with the number of writes that have used it.
+type storedCredentials map[bayou.Stream]map[bayou.CredentialsID]int
 
-func (s storedPapers) add(id bayou.PapersID) (uses int) {
+func (s storedCredentials) add(id bayou.CredentialsID) (uses int) {
 	if s[id.Stream] == nil {
-		s[id.Stream] = map[bayou.PapersID]int{}
+		s[id.Stream] = map[bayou.CredentialsID]int{}
 	}
 	s[id.Stream][id]++
 	return s[id.Stream][id]
 }
 
-// addThoseOf adds the papers of some writes, and returns those that are to be written. That is whenever their
+// addThoseOf adds the credentials of some writes, and returns those that are to be written. That is whenever their
 // uses have doubled, since copies that are written together may share a sector of the log.
-func (s storedPapers) addThoseOf(ws []*bayou.Write) (due []*bayou.Papers) {
+func (s storedCredentials) addThoseOf(ws []*bayou.Write) (due []*bayou.Credentials) {
 	for _, w := range ws {
 		if w.Proof == nil {
 			continue
 		}
-		if uses := s.add(w.Proof.Papers.ID); uses&(uses-1) == 0 && !slices.Contains(due, w.Proof.Papers) {
-			due = append(due, w.Proof.Papers)
+		if uses := s.add(w.Proof.Credentials.ID); uses&(uses-1) == 0 && !slices.Contains(due, w.Proof.Credentials) {
+			due = append(due, w.Proof.Credentials)
 		}
 	}
 	return due
 }
 
-// remove takes a stream's papers out, and returns their keys in no order.
-func (s storedPapers) remove(stream bayou.Stream) (keys []string) {
+// remove takes a stream's credentials out, and returns their keys in no order.
+func (s storedCredentials) remove(stream bayou.Stream) (keys []string) {
 	for id := range s[stream] {
-		keys = append(keys, papersKey(papersPrefix, id), papersKey(sparePapersPrefix, id))
+		keys = append(keys, credentialsKey(credentialsPrefix, id), credentialsKey(spareCredentialsPrefix, id))
 	}
 	delete(s, stream)
 	return keys

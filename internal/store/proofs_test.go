@@ -10,16 +10,16 @@ import (
 	"emberline/internal/store/storetest"
 )
 
-func provedRun(papers *bayou.Papers, first, last uint64) (ws []*bayou.Write) {
+func provedRun(credentials *bayou.Credentials, first, last uint64) (ws []*bayou.Write) {
 	for seq := first; seq <= last; seq++ {
-		proof := &bayou.Proof{Before: bayou.Digest{byte(seq)}, Papers: papers}
-		ws = append(ws, &bayou.Write{Name: bayou.Name{Stream: papers.ID.Stream, Seq: seq}, ID: "x", Body: "y", Proof: proof})
+		proof := &bayou.Proof{Before: bayou.Digest{byte(seq)}, Credentials: credentials}
+		ws = append(ws, &bayou.Write{Name: bayou.Name{Stream: credentials.ID.Stream, Seq: seq}, ID: "x", Body: "y", Proof: proof})
 	}
 	ws[len(ws)-1].Proof.Signature[63] = byte(last)
 	return ws
 }
 
-func TestProofsAndPapersLastAsLongAsTheirWrites(t *testing.T) {
+func TestProofsAndCredentialsLastAsLongAsTheirWrites(t *testing.T) {
 	kv := new(storetest.Memory)
 	// Each step is a start of its own.
 	step := func(change func(*store.Tail), want ...[]*bayou.Write) {
@@ -36,7 +36,7 @@ func TestProofsAndPapersLastAsLongAsTheirWrites(t *testing.T) {
 			t.Fatalf("loaded %v, %v", got, err)
 		}
 	}
-	origin, voter := bayou.NewPapers(7, "the origin's"), bayou.NewPapers(7, "a voter's")
+	origin, voter := bayou.NewCredentials(7, "the origin's"), bayou.NewCredentials(7, "a voter's")
 	end, whole, next := provedRun(origin, 3, 4), provedRun(voter, 1, 5), provedRun(origin, 6, 6)
 	step(func(tail *store.Tail) { tail.Add(end) }, end)
 	step(func(tail *store.Tail) { tail.Add(whole) }, whole)
@@ -48,10 +48,10 @@ func TestProofsAndPapersLastAsLongAsTheirWrites(t *testing.T) {
 }
 
 func FuzzUnpackPiece(f *testing.F) {
-	papers := bayou.NewPapers(7, "papers")
-	f.Add(store.PackPiece(provedRun(papers, 1, 3)))
+	credentials := bayou.NewCredentials(7, "credentials")
+	f.Add(store.PackPiece(provedRun(credentials, 1, 3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if ws, err := store.UnpackPiece(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
+		if ws, err := store.UnpackPiece(data, map[bayou.CredentialsID]*bayou.Credentials{credentials.ID: credentials}); err == nil && len(ws) == 0 {
 			t.Fatal("a piece of no writes")
 		}
 	})

@@ -66,7 +66,7 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	return append(edits, put(key(notePrefix)+lossNote, note)), nil
 }
 
-// carveStore returns the sound writes and papers by their keys, without their checksums.
+// carveStore returns the sound writes and credentials by their keys, without their checksums.
 //
 // Those never change, so their order doesn't matter. It heeds no deletion: one has no checksum, and a write that
 // comes back does no harm, just as when a crash undoes a Forget.
@@ -116,18 +116,18 @@ func readAroundBadSectors(files vfs.FS, path string) ([]byte, error) {
 }
 
 // usable returns the edits that store all records but the writes which can't be passed on, for
-// lack of their papers or of the signature that ends their run. It also returns the pieces among them.
+// lack of their credentials or of the signature that ends their run. It also returns the pieces among them.
 func usable(records map[string][]byte) (edits []Edit, pieces []piece) {
 	keys := slices.Sorted(maps.Keys(records))
-	papers, starts := map[bayou.PapersID]*bayou.Papers{}, map[bayou.Name]bool{}
+	credentials, starts := map[bayou.CredentialsID]*bayou.Credentials{}, map[bayou.Name]bool{}
 	for _, k := range keys {
 		switch k[0] {
 		case notePrefix:
 			edits = append(edits, put(k, records[k]))
-		case papersPrefix, sparePapersPrefix:
-			if p, err := parsePapers(Pair{k, records[k]}); err == nil && papers[p.ID] == nil {
-				papers[p.ID] = p
-				edits = append(edits, putPapers(papersPrefix, p), putPapers(sparePapersPrefix, p))
+		case credentialsPrefix, spareCredentialsPrefix:
+			if p, err := parseCredentials(Pair{k, records[k]}); err == nil && credentials[p.ID] == nil {
+				credentials[p.ID] = p
+				edits = append(edits, putCredentials(credentialsPrefix, p), putCredentials(spareCredentialsPrefix, p))
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func usable(records map[string][]byte) (edits []Edit, pieces []piece) {
 		if k[0] != piecePrefix {
 			continue
 		}
-		ws, _ := unpackPiece(records[k], papers) // what fails is a gap, and is counted as that
+		ws, _ := unpackPiece(records[k], credentials) // what fails is a gap, and is counted as that
 		for len(ws) > 0 {
 			if last := ws[len(ws)-1]; last.EndsRun() || starts[bayou.Name{Stream: last.Stream, Seq: last.Seq + 1}] {
 				edits, pieces = append(edits, put(pieceOf(ws).key(), packPiece(ws))), append(pieces, pieceOf(ws))

@@ -13,12 +13,12 @@ import (
 	"emberline/internal/store"
 )
 
-var authorsPapers = bayou.NewPapers(1, "the warrant of Engine 41")
+var authorsCredentials = bayou.NewCredentials(1, "the warrant of Engine 41")
 
 func signedWrites(first, last uint64) []*bayou.Write {
 	ws := writesOf(1, first, last)
 	for _, w := range ws {
-		w.Proof = &bayou.Proof{Papers: authorsPapers, Signature: bayou.Signature{1}}
+		w.Proof = &bayou.Proof{Credentials: authorsCredentials, Signature: bayou.Signature{1}}
 	}
 	return ws
 }
@@ -78,7 +78,7 @@ func TestASalvageKeepsEveryWriteWhoseRecordIsSound(t *testing.T) {
 			f := must(open(dir))
 			kept := map[uint64]bool{}
 			for _, w := range must(f.Tail.Load()) {
-				if kept[w.Seq] = true; w.Body != writeNamed(w.Name).Body || *w.Proof.Papers != *authorsPapers {
+				if kept[w.Seq] = true; w.Body != writeNamed(w.Name).Body || *w.Proof.Credentials != *authorsCredentials {
 					t.Fatalf("%s, damage %d: found %+v", file.Name(), i, w)
 				}
 			}

@@ -11,7 +11,7 @@ func (h *History) AddSealers(certificates [][]byte) {
 		sum := sha256.Sum256(certificate)
 		h.extras = append(h.extras, put(key(sealerPrefix)+string(sum[:]), certificate))
 	}
-	h.mark++
+	h.point++
 }
 
 // LoadSealers returns the certificates that are durable.

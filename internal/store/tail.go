@@ -15,11 +15,11 @@ import (
 
 // The keys of a Tail.
 const (
-	notePrefix   = 'n' // and the note's name
-	papersPrefix = 'p' // and their stream and ID: the text of papers
-	piecePrefix  = 'w' // and a piece's stream, last seq and first seq: its proofs and packed writes
+	notePrefix        = 'n' // and the note's name
+	credentialsPrefix = 'p' // and their stream and ID: the text of credentials
+	piecePrefix       = 'w' // and a piece's stream, last seq and first seq: its proofs and packed writes
 
-	sparePapersPrefix = 'x' // a second copy of papers, which only a salvage reads
+	spareCredentialsPrefix = 'x' // a second copy of credentials, which only a salvage reads
 )
 
 // A piece is consecutive writes of one stream that were flushed together. It is stored
@@ -43,14 +43,14 @@ type Tail struct {
 	flushing sync.Mutex // held throughout a Flush; taken before mu
 	err      error      // of the Flush that failed
 
-	mu            sync.Mutex
-	mark, flushed Mark
-	added         map[bayou.Stream][]*bayou.Write // buffered, by seq
-	stored        map[bayou.Stream][]piece        // on disk or on their way there, by last seq
-	forgotten     []piece                         // to be deleted
-	papers        storedPapers
-	notes         map[string][]byte // all of them
-	changedNotes  map[string][]byte // buffered
+	mu             sync.Mutex
+	point, flushed SyncPoint
+	added          map[bayou.Stream][]*bayou.Write // buffered, by seq
+	stored         map[bayou.Stream][]piece        // on disk or on their way there, by last seq
+	forgotten      []piece                         // to be deleted
+	credentials    storedCredentials
+	notes          map[string][]byte // all of them
+	changedNotes   map[string][]byte // buffered
 }
 
 // OpenTail returns the Tail in kv, having verified the checksum of everything in it.
@@ -59,7 +59,7 @@ func OpenTail(kv KV) (*Tail, error) {
 		kv:           kv,
 		added:        map[bayou.Stream][]*bayou.Write{},
 		stored:       map[bayou.Stream][]piece{},
-		papers:       storedPapers{},
+		credentials:  storedCredentials{},
 		notes:        map[string][]byte{},
 		changedNotes: map[string][]byte{},
 	}
@@ -79,12 +79,12 @@ func OpenTail(kv KV) (*Tail, error) {
 		}
 		t.stored[pc.stream] = append(t.stored[pc.stream], pc)
 	}
-	papers, err := loadPapers(kv)
+	credentials, err := loadCredentials(kv)
 	if err != nil {
 		return nil, err
 	}
-	for id := range papers {
-		t.papers.add(id)
+	for id := range credentials {
+		t.credentials.add(id)
 	}
 	return t, nil
 }
@@ -105,7 +105,7 @@ func (t *Tail) Read(take func([]*bayou.Write)) error { return asWritesDamage(t.r
 func (t *Tail) read(take func([]*bayou.Write)) error {
 	t.flushing.Lock()
 	defer t.flushing.Unlock()
-	papers, err := loadPapers(t.kv)
+	credentials, err := loadCredentials(t.kv)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (t *Tail) read(take func([]*bayou.Write)) error {
 		if err != nil {
 			return err
 		}
-		ws, err := unpackPiece(p.Value, papers)
+		ws, err := unpackPiece(p.Value, credentials)
 		if err != nil {
 			return corruptf("at key %q: %w", p.Key, err)
 		}
@@ -168,7 +168,7 @@ func (t *Tail) Add(ws []*bayou.Write) {
 	for _, w := range ws {
 		t.added[w.Stream] = append(t.added[w.Stream], w)
 	}
-	t.mark++
+	t.point++
 }
 
 // Forget drops the writes that committed covers, which must be durable in the History.
@@ -182,7 +182,7 @@ func (t *Tail) Forget(committed bayou.Vector) {
 		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(pc piece) bool { return pc.last <= seq })...)
 	}
 	if len(t.forgotten) > before {
-		t.mark++
+		t.point++
 	}
 }
 
@@ -204,7 +204,7 @@ func (t *Tail) SetNote(name string, value []byte) {
 	defer t.mu.Unlock()
 	value = append([]byte{}, value...) // nil stands for a note that was dropped
 	t.notes[name], t.changedNotes[name] = value, value
-	t.mark++
+	t.point++
 }
 
 // DropNote removes a note.
@@ -213,7 +213,7 @@ func (t *Tail) DropNote(name string) {
 	defer t.mu.Unlock()
 	delete(t.notes, name)
 	t.changedNotes[name] = nil
-	t.mark++
+	t.point++
 }
 
 // NotesFrom returns the names that have a prefix, in order.
@@ -230,22 +230,22 @@ func (t *Tail) Note(name string) []byte {
 	return bytes.Clone(t.notes[name])
 }
 
-// Mark returns the mark of all that has been buffered so far.
-func (t *Tail) Mark() Mark {
+// SyncPoint returns the sync point of all that has been buffered so far.
+func (t *Tail) SyncPoint() SyncPoint {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.mark
+	return t.point
 }
 
-// Dirty reports whether a Flush would return a higher mark than the last one did.
+// Dirty reports whether a Flush would return a higher sync point than the last one did.
 func (t *Tail) Dirty() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.mark > t.flushed
+	return t.point > t.flushed
 }
 
-// Flush makes all that is buffered durable, and returns its mark.
-func (t *Tail) Flush() (Mark, error) {
+// Flush makes all that is buffered durable, and returns its sync point.
+func (t *Tail) Flush() (SyncPoint, error) {
 	t.flushing.Lock()
 	defer t.flushing.Unlock()
 	if t.err != nil {
@@ -259,19 +259,19 @@ func (t *Tail) Flush() (Mark, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.flushed = batch.mark
-	return batch.mark, nil
+	t.flushed = batch.point
+	return batch.point, nil
 }
 
 // A tailBatch is what one Flush writes.
 type tailBatch struct {
-	mark      Mark
+	point     SyncPoint
 	forgotten []piece
 	pieces    [][]*bayou.Write
 	notes     map[string][]byte
 
-	newPapers []*bayou.Papers
-	oldPapers []string // their keys
+	newCredentials []*bayou.Credentials
+	oldCredentials []string // their keys
 }
 
 // takeBatch empties the buffers. The new pieces count as stored from here on, so that a
@@ -279,7 +279,7 @@ type tailBatch struct {
 func (t *Tail) takeBatch() tailBatch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	batch := tailBatch{mark: t.mark, forgotten: t.forgotten, notes: maps.Clone(t.changedNotes)}
+	batch := tailBatch{point: t.point, forgotten: t.forgotten, notes: maps.Clone(t.changedNotes)}
 	for _, stream := range slices.Sorted(maps.Keys(t.added)) {
 		for ws := t.added[stream]; len(ws) > 0; {
 			n := pieceLength(ws)
@@ -287,13 +287,13 @@ func (t *Tail) takeBatch() tailBatch {
 			at, _ := slices.BinarySearchFunc(t.stored[stream], pc, func(a, b piece) int { return cmp.Compare(a.last, b.last) })
 			t.stored[stream] = slices.Insert(t.stored[stream], at, pc)
 			batch.pieces = append(batch.pieces, ws[:n])
-			batch.newPapers = append(batch.newPapers, t.papers.addThoseOf(ws[:n])...)
+			batch.newCredentials = append(batch.newCredentials, t.credentials.addThoseOf(ws[:n])...)
 			ws = ws[n:]
 		}
 	}
 	for _, pc := range t.forgotten {
 		if len(t.stored[pc.stream]) == 0 {
-			batch.oldPapers = append(batch.oldPapers, t.papers.remove(pc.stream)...)
+			batch.oldCredentials = append(batch.oldCredentials, t.credentials.remove(pc.stream)...)
 		}
 	}
 	t.forgotten = nil
@@ -337,18 +337,18 @@ func (b tailBatch) edits() []Edit {
 		}
 		edits, rest = appendDeletions(edits, rest[:n]), rest[n:]
 	}
-	slices.Sort(b.oldPapers)
-	for _, key := range b.oldPapers {
+	slices.Sort(b.oldCredentials)
+	for _, key := range b.oldCredentials {
 		edits = append(edits, Edit{Key: key})
 	}
-	for _, p := range b.newPapers {
-		edits = append(edits, putPapers(papersPrefix, p))
+	for _, p := range b.newCredentials {
+		edits = append(edits, putCredentials(credentialsPrefix, p))
 	}
 	for _, ws := range b.pieces {
 		edits = append(edits, put(pieceOf(ws).key(), packPiece(ws)))
 	}
-	for _, p := range b.newPapers {
-		edits = append(edits, putPapers(sparePapersPrefix, p))
+	for _, p := range b.newCredentials {
+		edits = append(edits, putCredentials(spareCredentialsPrefix, p))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		if value := b.notes[name]; value == nil {

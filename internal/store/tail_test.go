@@ -32,8 +32,8 @@ func TestTailAgainstModel(t *testing.T) {
 				committed[s] += rng.Uint64N(8)
 				tail.Forget(bayou.Vector{s: committed[s]})
 			case n < 9:
-				if want := tail.Mark(); must(tail.Flush()) != want || tail.Dirty() {
-					t.Fatalf("seed %d: Flush did not reach mark %d", seed, want)
+				if want := tail.SyncPoint(); must(tail.Flush()) != want || tail.Dirty() {
+					t.Fatalf("seed %d: Flush did not reach sync point %d", seed, want)
 				}
 				flushed = maps.Clone(added)
 			default:
@@ -86,7 +86,7 @@ func TestChangesDuringAFlushWaitForTheNext(t *testing.T) {
 		tail.Forget(bayou.Vector{1: 3})
 		tail.Add(writesOf(1, 4, 4))
 	}
-	if want := tail.Mark(); must(tail.Flush()) != want || !tail.Dirty() {
+	if want := tail.SyncPoint(); must(tail.Flush()) != want || !tail.Dirty() {
 		t.Fatal("the Flush claimed what was buffered after it began")
 	}
 	must(tail.Flush())

@@ -13,8 +13,8 @@ import (
 // as fact, so a stolen server could otherwise hide every voter from it, and with them its own revocation.
 // Anchors are saved, and get every second dial of a voter, however many false records there are.
 
-// hearsayAnchorsMax is more voters than a group has. A server's word adds none beyond that.
-const hearsayAnchorsMax = 8
+// secondhandAnchorsMax is more voters than a group has. A server's word adds none beyond that.
+const secondhandAnchorsMax = 8
 
 // Anchor takes the voters among some records, and reports whether the anchors have changed. Unless
 // the word is a voter's, it counts only for names that have no anchor yet.
@@ -26,7 +26,7 @@ func (d *Directory) Anchor(members []wire.Member, votersWord bool) (changed bool
 		i := indexOf(d.anchors, m.Name)
 		switch {
 		case !isVoter(m) || i >= 0 && samePlace(m, d.anchors[i]):
-		case votersWord && len(d.anchors) < membersMax, i < 0 && len(d.anchors) < hearsayAnchorsMax:
+		case votersWord && len(d.anchors) < membersMax, i < 0 && len(d.anchors) < secondhandAnchorsMax:
 			d.anchors, changed = with(d.anchors, m), true
 		}
 	}

@@ -66,7 +66,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
-	case Offer, Want, After, Fetch, Fetched, Presence, Laptops:
+	case Offer, RangeRequest, After, Fetch, Fetched, Presence, Laptops:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -154,8 +154,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeHave(body)
 	case kindOffer:
 		return decodeBounded[Offer](body)
-	case kindWant:
-		return decodeBounded[Want](body)
+	case kindRangeRequest:
+		return decodeBounded[RangeRequest](body)
 	case kindAfter:
 		return decodeBounded[After](body)
 	case kindFetch:

@@ -18,13 +18,13 @@ type Asked struct {
 
 // Presence is a server's signed word that it has got a beacon. It travels toward the primary, as far as the first voter.
 type Presence struct {
-	Stream    bayou.Stream    `cbor:"1,keyasint,omitempty"`
-	Papers    []byte          `cbor:"2,keyasint,omitempty"` // of that stream, which name the server's key
-	Term      uint64          `cbor:"3,keyasint,omitempty"`
-	Count     uint64          `cbor:"4,keyasint,omitempty"`
-	Relied    bayou.CSN       `cbor:"5,keyasint,omitempty"` // as in a Site
-	Signature bayou.Signature `cbor:"6,keyasint"`
-	Hops      uint8           `cbor:"7,keyasint,omitempty"`
+	Stream      bayou.Stream    `cbor:"1,keyasint,omitempty"`
+	Credentials []byte          `cbor:"2,keyasint,omitempty"` // of that stream, which name the server's key
+	Term        uint64          `cbor:"3,keyasint,omitempty"`
+	Count       uint64          `cbor:"4,keyasint,omitempty"`
+	Relied      bayou.CSN       `cbor:"5,keyasint,omitempty"` // as in a Site
+	Signature   bayou.Signature `cbor:"6,keyasint"`
+	Hops        uint8           `cbor:"7,keyasint,omitempty"`
 }
 
 // Statement returns what the signature covers.
@@ -40,19 +40,19 @@ func (Presence) kind() kind { return kindPresence }
 // Laptops is a server's question about its camp's laptops, or a voter's answer, where the two have no link. The question
 // lists those that are linked to the server, and the answer those that the voter has saved. Both are signed, so no relay can alter them.
 type Laptops struct {
-	Answer    bool            `cbor:"1,keyasint,omitempty"`
-	Stream    bayou.Stream    `cbor:"2,keyasint,omitempty"` // the server's, which is new in each run
-	Term      uint64          `cbor:"3,keyasint,omitempty"` // with Count, the server's last beacon
-	Count     uint64          `cbor:"4,keyasint,omitempty"`
-	List      Census          `cbor:"5,keyasint,omitempty"`
-	Papers    []byte          `cbor:"6,keyasint,omitempty"` // which name the signer's key
-	Signature bayou.Signature `cbor:"7,keyasint"`
-	Path      Path            `cbor:"8,keyasint,omitempty"`
+	Answer      bool            `cbor:"1,keyasint,omitempty"`
+	Stream      bayou.Stream    `cbor:"2,keyasint,omitempty"` // the server's, which is new in each run
+	Term        uint64          `cbor:"3,keyasint,omitempty"` // with Count, the server's last beacon
+	Count       uint64          `cbor:"4,keyasint,omitempty"`
+	List        Census          `cbor:"5,keyasint,omitempty"`
+	Credentials []byte          `cbor:"6,keyasint,omitempty"` // which name the signer's key
+	Signature   bayou.Signature `cbor:"7,keyasint"`
+	Path        Path            `cbor:"8,keyasint,omitempty"`
 }
 
 // Statement returns what the signature covers.
 func (m Laptops) Statement() bayou.Digest {
-	m.Papers, m.Signature, m.Path = nil, bayou.Signature{}, nil
+	m.Credentials, m.Signature, m.Path = nil, bayou.Signature{}, nil
 	return sha256.Sum256(appendControl([]byte("laptops"), m))
 }
 

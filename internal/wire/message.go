@@ -337,7 +337,7 @@ const (
 	kindPart
 	kindClocks
 	kindOffer
-	kindWant
+	kindRangeRequest
 	kindAfter
 	kindFetch
 	kindFetched

@@ -18,7 +18,7 @@ import (
 const (
 	methodPlain = 0 // the rows themselves
 	methodZstd  = 1 // their size, then one zstd frame
-	// Only papers on a far link have this one, and they don't stand alone.
+	// Only credentials on a far link have this one, and they don't stand alone.
 	methodColumns = 2
 	methodNumbers = 3 // only segments have this one; see numbers.go
 	methodS2      = 4 // one block of S2, which begins with their size

@@ -31,13 +31,13 @@ type Offer struct {
 	Spans []Span
 }
 
-// A Want answers an Offer.
-type Want struct {
+// A RangeRequest answers an Offer.
+type RangeRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Path  Path
 	Range uint64
 	Skip  []uint64 // for each span, how many of its first writes have come, or are coming from others
-	Held  Names    // how far the answerer has got since its last Want, in the streams that it has been offered
+	Held  Names    // how far the answerer has got since its last RangeRequest, in the streams that it has been offered
 }
 
 // After says that the next Writes are a range sent out of turn, which must wait for the named writes.
@@ -93,7 +93,9 @@ func (m Offer) inBounds() bool {
 	return len(m.Path) <= PathMax
 }
 
-func (m Want) inBounds() bool    { return len(m.Path) <= PathMax && len(m.Skip) <= bayou.BlockEntriesMax }
+func (m RangeRequest) inBounds() bool {
+	return len(m.Path) <= PathMax && len(m.Skip) <= bayou.BlockEntriesMax
+}
 func (m After) inBounds() bool   { return len(m.Path) <= PathMax }
 func (m Fetch) inBounds() bool   { return len(m.Path) <= PathMax }
 func (m Fetched) inBounds() bool { return len(m.Path) <= PathMax }
@@ -113,8 +115,8 @@ func decodeFetched(body []byte) (m Fetched, err error) {
 	return m, err
 }
 
-func (Offer) kind() kind   { return kindOffer }
-func (Want) kind() kind    { return kindWant }
-func (After) kind() kind   { return kindAfter }
-func (Fetch) kind() kind   { return kindFetch }
-func (Fetched) kind() kind { return kindFetched }
+func (Offer) kind() kind        { return kindOffer }
+func (RangeRequest) kind() kind { return kindRangeRequest }
+func (After) kind() kind        { return kindAfter }
+func (Fetch) kind() kind        { return kindFetch }
+func (Fetched) kind() kind      { return kindFetched }

@@ -28,12 +28,12 @@ type Summary struct {
 }
 
 func (s Summary) encode() []byte {
-	leaps, err := cbor.Marshal(s.Lineage)
+	jumps, err := cbor.Marshal(s.Lineage)
 	must(err)
-	return slices.Concat(encodeCSN(s.Commit), s.Roster.Encode(), leaps)
+	return slices.Concat(encodeCSN(s.Commit), s.Roster.Encode(), jumps)
 }
 
-// formerLineageField is the unknown protobuf field in which a snapshot from before folder format 7 lists its leaps, if any.
+// formerLineageField is the unknown protobuf field in which a snapshot from before folder format 7 lists its jumps, if any.
 const formerLineageField protowire.Number = 100
 
 func decodeSummary(snapshot *pb.Snapshot) (s Summary, err error) {

@@ -9,37 +9,37 @@ import (
 )
 
 const (
-	LeapMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
-	LeapsMax = 512     // so that an answer stays below 16 KiB
+	JumpMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
+	JumpsMax = 512     // so that an answer stays below 16 KiB
 )
 
 // A Lineage tells which restores a log has come through.
 type Lineage struct {
 	_     struct{} `cbor:",toarray"`
-	Since uint64   // leaps up to this term are unknown: they were too many, or an old snapshot lists none
-	Leaps []uint64 // the terms that they led to
+	Since uint64   // jumps up to this term are unknown: they were too many, or an old snapshot lists none
+	Jumps []uint64 // the terms that they led to
 }
 
 // Extended adds an entry's term, given that of the entry before.
 func (l Lineage) Extended(before, term uint64) Lineage {
-	if term-before >= LeapMin {
-		l.Leaps = append(slices.Clip(l.Leaps), term)
+	if term-before >= JumpMin {
+		l.Jumps = append(slices.Clip(l.Jumps), term)
 	}
-	if len(l.Leaps) > LeapsMax {
-		l.Since, l.Leaps = l.Leaps[0], l.Leaps[1:]
+	if len(l.Jumps) > JumpsMax {
+		l.Since, l.Jumps = l.Jumps[0], l.Jumps[1:]
 	}
 	return l
 }
 
-// LacksAny reports whether the log is known not to have come through one of some leaps.
-func (l Lineage) LacksAny(leaps []uint64) bool {
-	return slices.ContainsFunc(leaps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Leaps, term) })
+// LacksAny reports whether the log is known not to have come through one of some jumps.
+func (l Lineage) LacksAny(jumps []uint64) bool {
+	return slices.ContainsFunc(jumps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Jumps, term) })
 }
 
-// Skips reports whether a log of this lineage that ends in one term has leapt over another, and over the leap that led to it.
+// Skips reports whether a log of this lineage that ends in one term has jumped over another, and over the jump that led to it.
 func (l Lineage) Skips(term, last uint64) bool {
-	leadsThere := func(from uint64) bool { return from <= term && term-from < LeapMin }
-	return term >= LeapMin && term+LeapMin <= last && term >= l.Since+LeapMin && !slices.ContainsFunc(l.Leaps, leadsThere)
+	leadsThere := func(from uint64) bool { return from <= term && term-from < JumpMin }
+	return term >= JumpMin && term+JumpMin <= last && term >= l.Since+JumpMin && !slices.ContainsFunc(l.Jumps, leadsThere)
 }
 
 // LineageUpTo is that of the log's entries up to an index.
@@ -51,28 +51,28 @@ func (l *Log) LineageUpTo(index uint64) Lineage {
 	return found
 }
 
-// CommittedLeaps lists those up to the commit index.
-func (l *Log) CommittedLeaps() []uint64 { return l.LineageUpTo(l.hard.GetCommit()).Leaps }
+// CommittedJumps lists those up to the commit index.
+func (l *Log) CommittedJumps() []uint64 { return l.LineageUpTo(l.hard.GetCommit()).Jumps }
 
-// LeapIsNews reports whether a leap is committed, but a majority may not know that, and so not vouch for it. They do once
+// JumpIsNews reports whether a jump is committed, but a majority may not know that, and so not vouch for it. They do once
 // two entries of one term are committed, since a leader makes its second only after its first is. Until then nothing is applied.
 // A roster doesn't count, since that of a failover comes at once.
-func (l *Log) LeapIsNews(commit uint64) bool {
+func (l *Log) JumpIsNews(commit uint64) bool {
 	for i := commit; i > l.base.Index; i-- {
-		if rise := l.TermAt(i) - l.TermAt(i-1); rise == 0 && l.Entry(i).GetType() == pb.EntryNormal || rise >= LeapMin {
+		if rise := l.TermAt(i) - l.TermAt(i-1); rise == 0 && l.Entry(i).GetType() == pb.EntryNormal || rise >= JumpMin {
 			return rise != 0
 		}
 	}
 	return false
 }
 
-// MadeSinceLeap reports whether a commit is known to have been made after the log's last leap. That holds for all if there is none.
-func (l *Log) MadeSinceLeap(commit bayou.CSN) bool {
+// MadeSinceJump reports whether a commit is known to have been made after the log's last jump. That holds for all if there is none.
+func (l *Log) MadeSinceJump(commit bayou.CSN) bool {
 	for i := l.Last().Index; i > l.base.Index; i-- {
 		first, _, _ := ProposalIn(l.Entry(i))
-		if made := first != 0 && first <= commit; made || l.TermAt(i)-l.TermAt(i-1) >= LeapMin {
+		if made := first != 0 && first <= commit; made || l.TermAt(i)-l.TermAt(i-1) >= JumpMin {
 			return made
 		}
 	}
-	return l.base.Term < LeapMin || commit >= l.baseCSN
+	return l.base.Term < JumpMin || commit >= l.baseCSN
 }

@@ -247,14 +247,14 @@ func (l *Log) RulesOut(p Position) bool {
 	return err == nil && term != p.Term && p.Index <= l.hard.GetCommit()
 }
 
-// RulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits or leaps.
+// RulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits or jumps.
 func (l *Log) RulesOutSnapshot(s *pb.Snapshot) bool {
 	p, committed := SnapshotPosition(s), l.LastCSN(l.hard.GetCommit())
 	theirs := SummaryOf(s)
-	if theirs.Lineage.Since >= l.TermAt(l.hard.GetCommit())+LeapMin {
-		theirs.Lineage.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
+	if theirs.Lineage.Since >= l.TermAt(l.hard.GetCommit())+JumpMin {
+		theirs.Lineage.Since = 0 // a log that has jumped past this one gets no credit for the jumps that it doesn't know
 	}
-	return l.RulesOut(p) || p.Index >= l.hard.GetCommit() && (theirs.Commit < committed || theirs.Lineage.LacksAny(l.CommittedLeaps()))
+	return l.RulesOut(p) || p.Index >= l.hard.GetCommit() && (theirs.Commit < committed || theirs.Lineage.LacksAny(l.CommittedJumps()))
 }
 
 // Contradicts reports whether this log rules an entry out, or has another in its place and term.

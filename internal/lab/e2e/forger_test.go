@@ -43,21 +43,21 @@ func cancelBy(author state.Author, target string) string {
 	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
 }
 
-func (f *forger) papers() *bayou.Papers {
-	p, err := f.signer.Papers(cancelBy(f.author, "nothing:1"), f.token)
+func (f *forger) credentials() *bayou.Credentials {
+	p, err := f.signer.Credentials(cancelBy(f.author, "nothing:1"), f.token)
 	f.must(err)
 	return p
 }
 
-func (f *forger) sign(w *bayou.Write, papers *bayou.Papers) *bayou.Write {
-	f.signer.Add(w, papers)
+func (f *forger) sign(w *bayou.Write, credentials *bayou.Credentials) *bayou.Write {
+	f.signer.Add(w, credentials)
 	f.signer.EndRun()
 	return w
 }
 
 // next returns the next write of its own stream, as an honest program would make it.
 func (f *forger) next(id string, stamp bayou.Stamp) *bayou.Write {
-	return f.sign(f.draft(id, stamp, cancelBy(f.author, "nothing:1")), f.papers())
+	return f.sign(f.draft(id, stamp, cancelBy(f.author, "nothing:1")), f.credentials())
 }
 
 func (f *forger) draft(id string, stamp bayou.Stamp, body string) *bayou.Write {

@@ -26,25 +26,25 @@ func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
 	inVictimsStream := func(author state.Author) *bayou.Write {
 		return &bayou.Write{Name: real.Name, Stamp: real.Stamp, ID: "forged:1", Body: cancelBy(author, "office:1"), Proof: real.Proof}
 	}
-	inOwnStream := func(author state.Author, papers func() *bayou.Papers) *bayou.Write {
+	inOwnStream := func(author state.Author, credentials func() *bayou.Credentials) *bayou.Write {
 		f.begin(rand.Uint64())
-		return f.sign(f.draft("forged:1", 1, cancelBy(author, "office:1")), papers())
+		return f.sign(f.draft("forged:1", 1, cancelBy(author, "office:1")), credentials())
 	}
 	warrant, err := f.keys.Warrant(origin.Own{Stream: real.Stream, Nonce: f.nonce}, f.author, f.token)
 	f.must(err)
 	renamed, promoted, elsewhere := f.author, f.author, f.author
 	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, state.Admin, admin.Via
 	return map[string]*bayou.Write{
-		"an altered write":                inVictimsStream(admin),
-		"the victim's papers":             f.sign(inVictimsStream(admin), real.Proof.Papers),
-		"its own papers for the victim's": f.sign(inVictimsStream(f.author), warrant),
-		"a voter's sort of papers":        f.sign(inVictimsStream(admin), f.keys.Vouch(real.Stream)),
-		"another user's name":             inOwnStream(renamed, f.papers),
-		"higher rights":                   inOwnStream(promoted, f.papers),
-		"another replica's name":          inOwnStream(elsewhere, f.papers),
-		"no author":                       inOwnStream(state.Author{}, f.papers),
-		"a borrowed warrant": inOwnStream(admin, func() *bayou.Papers {
-			return bayou.NewPapers(f.signer.Stream(), real.Proof.Papers.Text)
+		"an altered write":                     inVictimsStream(admin),
+		"the victim's credentials":             f.sign(inVictimsStream(admin), real.Proof.Credentials),
+		"its own credentials for the victim's": f.sign(inVictimsStream(f.author), warrant),
+		"a voter's sort of credentials":        f.sign(inVictimsStream(admin), f.keys.Vouch(real.Stream)),
+		"another user's name":                  inOwnStream(renamed, f.credentials),
+		"higher rights":                        inOwnStream(promoted, f.credentials),
+		"another replica's name":               inOwnStream(elsewhere, f.credentials),
+		"no author":                            inOwnStream(state.Author{}, f.credentials),
+		"a borrowed warrant": inOwnStream(admin, func() *bayou.Credentials {
+			return bayou.NewCredentials(f.signer.Stream(), real.Proof.Credentials.Text)
 		}),
 	}
 }
@@ -96,11 +96,11 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 		t.Errorf("reading a forged file: %v", err)
 	}
 
-	// The papers that the thief has seen hold the administrator's grant, which is no token.
+	// The credentials that the thief has seen hold the administrator's grant, which is no token.
 	grant, _, _ := strings.Cut(l.Token, "~")
 	_, seed, _ := strings.Cut(thief.token, "~")
-	if text := real.Proof.Papers.Text; !strings.HasSuffix(text, grant) {
-		t.Errorf("the papers don't end with the grant alone: %q", text)
+	if text := real.Proof.Credentials.Text; !strings.HasSuffix(text, grant) {
+		t.Errorf("the credentials don't end with the grant alone: %q", text)
 	}
 	for _, token := range []string{grant, grant + "~" + seed} {
 		c := client.New(client.Config{URLs: []string{l.replica(server).URL}, Token: token, Attempts: 1})

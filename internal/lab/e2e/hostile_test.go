@@ -47,7 +47,7 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 			l.expectHangUp(l.dialAs(fresh, victim), attack, data)
 		}
 		f := l.newForger(intruder.Name)
-		nonsense := f.sign(f.draft("x:1", 1, cancelBy(f.author, "nothing:1")+"\xff\xff"), f.papers())
+		nonsense := f.sign(f.draft("x:1", 1, cancelBy(f.author, "nothing:1")+"\xff\xff"), f.credentials())
 		signed := origin.NewSender(f.keys, wire.Laptop, wire.Laptop).Prove(wire.Writes{nonsense})
 		l.expectHangUp(l.dialAs(f.id, victim), "a signed write of nonsense", frames(hello, wire.Have{}, signed))
 

@@ -15,7 +15,7 @@ type markFile struct {
 }
 
 type markState struct {
-	replica.FolderMark
+	replica.HighWaterMark
 	// hadCommit is the last commit that the machine had synced, by the simulation's own account.
 	hadCommit bayou.CSN
 }
@@ -29,12 +29,12 @@ func (p *process) noteSyncedCommits() {
 	}
 }
 
-func (p *process) keepMark(mark replica.FolderMark) {
+func (p *process) keepMark(mark replica.HighWaterMark) {
 	if mark.Commit > p.syncedCommit {
 		p.violate("P5", "marks commit %d, though it has synced only %d", mark.Commit, p.syncedCommit)
 	}
 	f, now := &p.machine.mark, p.world.now
-	f.current.FolderMark, f.lostData = mark, false
+	f.current.HighWaterMark, f.lostData = mark, false
 	if now >= p.markSyncedUntil {
 		f.synced, p.markSyncedUntil = f.current, now+markSyncEvery
 	}

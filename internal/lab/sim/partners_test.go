@@ -301,7 +301,7 @@ func (f *field) leaveDeadStreams(m *machine, count int) {
 		sub := f.requests.submission(new(device.Next()))
 		signer := origin.NewSigner(m.proofs(), f.Uint64(), false)
 		w := &bayou.Write{Name: bayou.Name{Stream: signer.Stream(), Seq: 1}, Stamp: 1, ID: sub.ID, Body: sub.Body}
-		signer.Add(w, must(signer.Papers(sub.Body, "")))
+		signer.Add(w, must(signer.Credentials(sub.Body, "")))
 		signer.EndRun()
 		tail.Add([]*bayou.Write{w})
 		if err := f.ledger.accept(w, nil); err != nil {

@@ -11,16 +11,16 @@ import (
 )
 
 func (m *machine) proofs() origin.Notary {
-	return prover{origintest.Notary{Name: m.name, Voter: m.role == wire.Voter}, m.world.papers}
+	return prover{origintest.Notary{Name: m.name, Voter: m.role == wire.Voter}, m.world.credentials}
 }
 
-// A prover parses papers only if nobody in its run has yet.
+// A prover parses credentials only if nobody in its run has yet.
 type prover struct {
 	origintest.Notary
-	read readPapers
+	read readCredentials
 }
 
-type readPapers map[bayou.Papers]*reading
+type readCredentials map[bayou.Credentials]*reading
 
 type reading struct {
 	mandate  origin.Mandate
@@ -28,7 +28,7 @@ type reading struct {
 	vouchers []state.KeyID
 }
 
-func (p prover) reading(shown *bayou.Papers) *reading {
+func (p prover) reading(shown *bayou.Credentials) *reading {
 	r := p.read[*shown]
 	if r == nil {
 		r = &reading{vouchers: p.Notary.Vouchers(shown)}
@@ -38,11 +38,11 @@ func (p prover) reading(shown *bayou.Papers) *reading {
 	return r
 }
 
-func (p prover) Vouchers(shown *bayou.Papers) []state.KeyID {
+func (p prover) Vouchers(shown *bayou.Credentials) []state.KeyID {
 	return slices.Clone(p.reading(shown).vouchers)
 }
 
-func (p prover) Examine(shown *bayou.Papers) (origin.Mandate, error) {
+func (p prover) Examine(shown *bayou.Credentials) (origin.Mandate, error) {
 	r := p.reading(shown)
 	return r.mandate, r.err
 }

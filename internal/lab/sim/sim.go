@@ -99,23 +99,23 @@ type world struct {
 	tally Tally
 	err   error
 
-	skipped  time.Duration // time that clocks have seen pass, with nothing simulated in it
-	sites    []*site
-	machines []*machine
-	replaced []*machine                    // which no fault strikes, and no client asks
-	cuts     map[[2]*machine]time.Duration // until when nothing gets from one to the other
-	rosters  []commit.Roster               // by epoch
-	alone    []commit.Roster               // under which some voters may have gone on alone
-	ledger   *ledger
-	backedUp bayou.CSN // the last archive that a voter's backup has
-	requests *requests
-	clients  []*crew
-	squatted []*owner // usually nil
-	named    bool     // their ids say whose they are
-	batches  []batch
-	papers   readPapers
-	thief    *thief                                  // usually nil
-	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
+	skipped     time.Duration // time that clocks have seen pass, with nothing simulated in it
+	sites       []*site
+	machines    []*machine
+	replaced    []*machine                    // which no fault strikes, and no client asks
+	cuts        map[[2]*machine]time.Duration // until when nothing gets from one to the other
+	rosters     []commit.Roster               // by epoch
+	alone       []commit.Roster               // under which some voters may have gone on alone
+	ledger      *ledger
+	backedUp    bayou.CSN // the last archive that a voter's backup has
+	requests    *requests
+	clients     []*crew
+	squatted    []*owner // usually nil
+	named       bool     // their ids say whose they are
+	batches     []batch
+	credentials readCredentials
+	thief       *thief                                  // usually nil
+	overhear    func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
 	noFloods      bool
 	medianInDoubt bool              // a voter or a camp server has had a wrong clock
@@ -129,11 +129,11 @@ type world struct {
 
 func newWorld(seed uint64, opts Options) *world {
 	w := &world{
-		chance:   chance{rand.New(rand.NewPCG(seed, seed))},
-		noFloods: opts.NoFloods,
-		tally:    Tally{},
-		papers:   readPapers{},
-		cuts:     map[[2]*machine]time.Duration{},
+		chance:      chance{rand.New(rand.NewPCG(seed, seed))},
+		noFloods:    opts.NoFloods,
+		tally:       Tally{},
+		credentials: readCredentials{},
+		cuts:        map[[2]*machine]time.Duration{},
 	}
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)

@@ -179,7 +179,7 @@ func (t *thief) forge(_ *end, writes wire.Writes) wire.Message {
 	case 3: // in another's stream
 		forged.ID += "x"
 		t.sign(w.Uint64(), forged.Body, &forged)
-		forged.Proof.Papers = bayou.NewPapers(forged.Stream, forged.Proof.Papers.Text)
+		forged.Proof.Credentials = bayou.NewCredentials(forged.Stream, forged.Proof.Credentials.Text)
 	case 4: // in his own, but another's name
 		nonce := w.Uint64()
 		forged.Name = bayou.Name{Stream: t.proofs().Stream(nonce), Seq: 1}
@@ -192,7 +192,7 @@ func (t *thief) forge(_ *end, writes wire.Writes) wire.Message {
 func (t *thief) sign(nonce uint64, body string, run ...*bayou.Write) {
 	signer := origin.NewSigner(t.proofs(), nonce, false)
 	for _, w := range run {
-		signer.Add(w, must(signer.Papers(body, "")))
+		signer.Add(w, must(signer.Credentials(body, "")))
 	}
 	signer.EndRun()
 }
@@ -243,7 +243,7 @@ func (t *thief) writeAs(e *end, subs []sent, urgent bool) wire.Message {
 		request.Urgent, request.Accepted = urgent, uint32(max(t.wall().Unix(), 1))
 		request.DrawSecret(t.process.log().Tables(), w.Rand) // or no ticket could prove a cover of a hold that he has passed on
 		write.Body = request.Encode()
-		if signer.Add(write, must(signer.Papers(sub.Body, ""))); w.oneIn(2) {
+		if signer.Add(write, must(signer.Credentials(sub.Body, ""))); w.oneIn(2) {
 			signer.EndRun()
 		}
 		w.ledger.acceptStolen(write)

@@ -67,11 +67,11 @@ func (s *Site) Accept(writes []client.Write, absence time.Duration) error {
 		if n := len(before); n > 0 {
 			signed.Stamp = max(signed.Stamp, before[n-1].Stamp+1)
 		}
-		papers, err := s.signer.Papers(signed.Body, s.crowd.token)
+		credentials, err := s.signer.Credentials(signed.Body, s.crowd.token)
 		if err != nil {
 			return err
 		}
-		if s.signer.Add(signed, papers); (i+1)%signedRun == 0 || i == len(writes)-1 {
+		if s.signer.Add(signed, credentials); (i+1)%signedRun == 0 || i == len(writes)-1 {
 			s.signer.EndRun()
 		}
 		accepted = append(accepted, signed)

@@ -21,16 +21,16 @@ type Notary struct {
 	Voter bool
 }
 
-type papers struct {
+type credentials struct {
 	Notary
 	Nonce   uint64
 	Author  state.Author
 	Sources []state.KeyID `json:",omitempty"`
 }
 
-func (p papers) about(s bayou.Stream) *bayou.Papers {
+func (p credentials) about(s bayou.Stream) *bayou.Credentials {
 	text, _ := json.Marshal(p) // strings and numbers always encode
-	return bayou.NewPapers(s, string(text))
+	return bayou.NewCredentials(s, string(text))
 }
 
 func (n Notary) Stream(nonce uint64) bayou.Stream {
@@ -38,40 +38,40 @@ func (n Notary) Stream(nonce uint64) bayou.Stream {
 	return bayou.Stream(binary.BigEndian.Uint64(sum[:]))
 }
 
-func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.Papers, error) {
+func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.Credentials, error) {
 	n.Voter = false
-	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
+	return credentials{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
 
-func (n Notary) Transfer(own origin.Own, from *bayou.Papers) *bayou.Papers {
+func (n Notary) Transfer(own origin.Own, from *bayou.Credentials) *bayou.Credentials {
 	m, _ := n.Examine(from) // they are sound
 	p, _ := n.Warrant(own, m.Author, "")
 	return p
 }
 
-func (n Notary) Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers {
-	return papers{Notary: n, Sources: sources}.about(s)
+func (n Notary) Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Credentials {
+	return credentials{Notary: n, Sources: sources}.about(s)
 }
 
 func (n Notary) Sign(chain bayou.Digest) bayou.Signature {
 	return sha512.Sum512(append(chain[:], n.Name...))
 }
 
-func (Notary) Vouchers(shown *bayou.Papers) []state.KeyID {
-	var p papers
+func (Notary) Vouchers(shown *bayou.Credentials) []state.KeyID {
+	var p credentials
 	if json.Unmarshal([]byte(shown.Text), &p) != nil || !p.Voter {
 		return nil
 	}
 	return append([]state.KeyID{trust.KeyIDOf([]byte(p.Name))}, p.Sources...)
 }
 
-func (Notary) Examine(shown *bayou.Papers) (origin.Mandate, error) {
-	var p papers
+func (Notary) Examine(shown *bayou.Credentials) (origin.Mandate, error) {
+	var p credentials
 	if err := json.Unmarshal([]byte(shown.Text), &p); err != nil {
 		return origin.Mandate{}, err
 	}
 	if !p.Voter && p.Stream(p.Nonce) != shown.ID.Stream {
-		return origin.Mandate{}, errors.New("the papers are those of another stream")
+		return origin.Mandate{}, errors.New("the credentials are those of another stream")
 	}
 	signed := func(chain bayou.Digest, signature bayou.Signature) bool { return p.Sign(chain) == signature }
 	return origin.Mandate{Key: trust.KeyIDOf([]byte(p.Name)), Voter: p.Voter, Author: p.Author, Sources: p.Sources, Signed: signed}, nil

@@ -36,7 +36,7 @@ type model struct {
 	areas dictionary[int32, areaMemo]
 	crews map[string]*labels // by incident
 
-	papersParts names
+	credentialsParts names
 
 	dictionaries []interface{ warm(searched bool) byte } // all that have any term
 	touched      byte                                    // by warm, so that the compiler keeps its reads
