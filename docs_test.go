@@ -3,8 +3,10 @@ package emberline_test
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -15,7 +17,28 @@ var (
 	notInAnchor  = regexp.MustCompile(`\]\([^)]*\)|[^\pL\pN_\- ]`)
 )
 
-func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
+func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) { expectNoDeadLink(t) }
+
+func TestTheShippedManualHasNoJournalAndNoDeadLink(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("releases are built with bash")
+	}
+	manual := t.TempDir()
+	if output, err := exec.Command(".ci/manual", manual).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	t.Chdir(manual)
+	expectNoDeadLink(t)
+	if _, err := os.Stat("journal"); err == nil {
+		t.Error("the manual has the journal")
+	}
+	if readme, err := os.ReadFile("README.md"); err != nil || !strings.Contains(string(readme), "](docs/") {
+		t.Errorf("the README has lost its links to the guides: %v", err)
+	}
+}
+
+// expectNoDeadLink checks the pages in and below the current folder.
+func expectNoDeadLink(t *testing.T) {
 	pages, anchors := map[string]string{}, map[string]bool{}
 	err := fs.WalkDir(os.DirFS("."), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "node_modules" || name == "bin" || name == "run") {
