@@ -23,7 +23,7 @@ const (
 	Conflict  Outcome = "conflict"  // a different write came first under its id
 )
 
-// A Cause tells programs why a write got less than its first choice. spec/writes.md lists them
+// A Cause tells programs why a write got less than its first choice. spec/results.md lists them
 // all, and a later release may add more.
 type Cause string
 

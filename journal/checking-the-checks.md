@@ -296,7 +296,7 @@ In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed
 | `checkCoverIsShown` is new | Stricter. It overlooked a cover that was lost to an outage, and no longer does |
 | The ledger redeems a voucher with the product's own rule | As strict as for any result. It fails if no replica gave that request that cover, and the model judges the logged write against what was sent. It would not notice a good voucher that was left unredeemed; the tests of rules-8 do |
 | `checkRequest` lets a replica that is no voter keep the body as it was signed | Looser, rightly. It allows that one body, with the same hash, and only voters serve bodies in the log |
-| The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../spec/writes.md#holds) says |
+| The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../spec/holds.md) says |
 | `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bugs/a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
 
 By reading, neither the independent check nor torture's judge objects to a redeemed write. Both compare the request and its author, which don't change, and both already met retries that are logged with the site and the answer of their covered copy.

@@ -156,7 +156,7 @@ No acknowledged write was lost, but for those that the revoked laptop took from 
 The judge was corrected twice, and the first two records judged again:
 
 - It learnt of outages only by polling, missed short ones, and so reported 97 requests that a dying replica left unanswered. It is now told when each replica went down; all 97 fell at such times.
-- It expected a crew's amend or cancel of another's *cancelled* booking to be denied. The amend is rejected for the cancellation, and the cancel is `applied`. Neither changes anything, so [spec/writes.md](../spec/writes.md#writes) now says so.
+- It expected a crew's amend or cancel of another's *cancelled* booking to be denied. The amend is rejected for the cancellation, and the cancel is `applied`. Neither changes anything, so [spec/writes.md](../spec/writes.md) now says so.
 
 The script also expected that a laptop revoked in a cut-off camp could get no more writes committed. It dialled the voters itself and was ahead of its revocation.
 That is within the rules, but [spec/threats.md](../spec/threats.md#revocation) had said that it takes backdating.

@@ -1,7 +1,7 @@
 # Holds
 
 **Decision.** Inside a hold that is in force, a slot goes only to a write of that site which was shown that very slot. A replica says `covered_by` only if nothing tentative can take the slot back,
-and the primary records which cause broke a cover. [spec/writes.md](../spec/writes.md#holds) has the rules.
+and the primary records which cause broke a cover. [spec/writes.md](../spec/holds.md) has the rules.
 
 **Figure.** In `settle --size small --holds`, 9.5% of the camp's blind books and amends changed, against 20.7% with `keep` alone. Other sites' rejections rose from 14.6% to 15.6%.
 

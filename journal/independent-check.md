@@ -35,7 +35,7 @@ Somebody who had written no fix ran it at a0dc8fd, on new seeds and beside other
 All settled within 2 s. None reached "17 ... the answer to a retry after pending", since that answer is now `pending` again.
 
 - The violation of "15, 16" is xarchive-9, which is open. An earlier run, with seed 146335, showed it twice.
-- Each six of "21" are one change, which six camp replicas leave out. A book for open time was answered `rejected`, and its `pending` amend was for time that was then archived. So the crew counted on nothing in open time, and [the API](../spec/writes.md#archiving) lets a camp forget that.
+- Each six of "21" are one change, which six camp replicas leave out. A book for open time was answered `rejected`, and its `pending` amend was for time that was then archived. So the crew counted on nothing in open time, and [the API](../spec/archiving.md) lets a camp forget that.
   `mayLeaveOut` in `check/judge/changes.go` goes by the book's needs and ignores the amend's. We thought that the judge was wrong. A second reader found that it was not: promise 21 allows no omission at all, and the judge's exception is only a concession. So the product was mended.
 
 It also ran several times while the fixes were being made. Apart from seed 146335, those runs failed only on history-1 to history-6, before they were mended.
@@ -192,7 +192,7 @@ The load does try: of 1,424 such retries, 1,203 were `pending` again and the res
 **A retry at another replica can still get an answer that is not kept.** The judge skips a write that went to several replicas. In these records 105 such retries were answered `booked`.
 A copy of the judge without that exception could judge 53, all sent with `stale=ok` and answered as stale. Of those, 36 were kept, 13 had lost their slots, and **4 got other slots although theirs were free**.
 So `crew-33:303` of 998101 was `pending` at a voter, was answered T-4 from 12:00 at a cut-off camp, and committed with T-4 from 11:00. The first copy decides the id, and it records no answer.
-Two of the four were listed as changes, and the other two were cancelled by their crews. Two cut-off camps show it with one write and its retry. At that commit the known issues did not name it, and [the API](../spec/writes.md#keep) said that such retries are `pending`.
+Two of the four were listed as changes, and the other two were cancelled by their crews. Two cut-off camps show it with one write and its retry. At that commit the known issues did not name it, and [the API](../spec/booking.md#keep) said that such retries are `pending`.
 
 ## After the last fixes, at afa039e9
 

@@ -1,6 +1,6 @@
 # An overtaken edit counts until the next one
 
-**Decision.** From rules level 4 a later edit supersedes a booking's slots only from its own moment on. The earlier one still decides the minutes between its moment and that one, whenever it commits. [The specification](../spec/writes.md#writes-that-are-overtaken) has the rule, and `internal/booking/overtaken.go` the code. The primary finds the later moments in its log.
+**Decision.** From rules level 4 a later edit supersedes a booking's slots only from its own moment on. The earlier one still decides the minutes between its moment and that one, whenever it commits. [The specification](../spec/edits.md#writes-that-are-overtaken) has the rule, and `internal/booking/overtaken.go` the code. The primary finds the later moments in its log.
 
 **Figure.** `booking.TestASessionsEditsLeaveTheSameHoursInAnyOrder` makes two to five amends, releases, cancels and plans at as many cut-off replicas, and commits them in a random order. All 500 seeds leave the hours that the order of making gives.
 

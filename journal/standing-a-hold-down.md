@@ -1,6 +1,6 @@
 # Standing a hold down
 
-**Decision.** The log lists the replicas that may cover under a hold, and the last of their answers stands it down. [The specification](../spec/writes.md#keepers) has the rules.
+**Decision.** The log lists the replicas that may cover under a hold, and the last of their answers stands it down. [The specification](../spec/holds.md#keepers) has the rules.
 
 **Cost.** A return takes two commits for each hold, and one more for each laptop that was on in the outage. The hold stays in force until each of those laptops has been in touch, or a dispatcher puts it again. If the server has restarted in the outage, that goes for all the camp's laptops. A replica of 0.3.0 stops at the first commit that names a keeper, which needs rules level 4.
 

@@ -15,8 +15,8 @@ This is the record that the page on guarantees used to carry. "Held" means that 
 | **P7** Settles within 60 s | Held at 251f05bb on small clusters. [Twenty camps that return at once](figures-of-0.2.0.md#twenty-camps-at-once) among 113 replicas took up to 50 s, but **up to 176 s with writes going on**, on one full machine. Of six 30-minute runs of `torture` only [the fourth](fault-runs.md#the-fourth-run-of-30-minutes) kept it, with a backlog far too large to test the 60 s. Among 600 replicas those camps took 88 s before the fixes, and that has not been repeated |
 | **P8** No double booking | Held at d1ded3e9 |
 | **P9** No change to a live booking goes untold, on any device | Held at d1ded3e9. **The simulation breaks it** in [rare cases](../README.md#known-issues) |
-| A [covered](../spec/writes.md#holds) result commits as it was shown, or names its cause | Held at 251f05bb |
-| With `keep`, a crew gets what it was shown if that is still free | Held at 251f05bb. A retry needs [its ticket](../spec/writes.md#tickets) |
+| A [covered](../spec/holds.md) result commits as it was shown, or names its cause | Held at 251f05bb |
+| With `keep`, a crew gets what it was shown if that is still free | Held at 251f05bb. A retry needs [its ticket](../spec/retries.md#tickets) |
 | A divert displaces nothing that it doesn't name, and changes no committed result | Held at 251f05bb |
 | Results follow the booking rules | Held, with `where` and `near`, up to [the budget for searches](../spec/limits.md) |
 | So do tentative results, and a cut-off camp agrees on them | Held, for tails of up to 18,480 writes |
@@ -27,7 +27,7 @@ This is the record that the page on guarantees used to carry. "Held" means that 
 | An acknowledgement never waits for the session | Not yet checked independently. `torture` [once objected](fault-runs.md#the-fourth-run-of-30-minutes), when a laptop paused for 1.5 s. [The likely cause](bugs/an-urgent-write-held-every-request-up.md) is mended |
 | A voter with thousands of its own writes waiting answers them rightly | Tested with 24,031 waiting writes, both connected and cut off. The test had no clashes |
 | A camp that is far behind gets [its own final results first](../spec/sessions.md#results-ahead-of-the-log), and they are those of the log | Held in aimed scripts |
-| An [urgent write](../spec/writes.md#urgent-writes) passes its site's backlog, unless it depends on it | Held at 251f05bb |
+| An [urgent write](../spec/urgent.md) passes its site's backlog, unless it depends on it | Held at 251f05bb |
 | A return that is broken off loses and doubles nothing | Held in 23 returns of 24,000 or 40,000 writes, whose link was cut or server killed after 0.8 to 3.2 s; 6 were nearly over by then |
 | After a start, reads wait until the replica has caught up with the peers in reach | Held for 22 camp servers restarted in mid-return, on `geo` and `thin`; 9 had an old or empty disk |
 | A replica with [an old data folder](../docs/operations.md#an-old-data-folder) serves no reads until it is back at its mark | Held at 61c4a82 |

@@ -1,6 +1,6 @@
 # The rules keep worked time
 
-**Decision.** From rules level 4 an edit changes only time from its moment on, unless it says `rewrite`. `internal/booking/past.go` finds the moment, and [the specification](../spec/writes.md#time-that-is-over) has the rule. We would change the exception for a camp's own dispatcher if crews often worked elsewhere than where their bookings were made.
+**Decision.** From rules level 4 an edit changes only time from its moment on, unless it says `rewrite`. `internal/booking/past.go` finds the moment, and [the specification](../spec/edits.md#time-that-is-over) has the rule. We would change the exception for a camp's own dispatcher if crews often worked elsewhere than where their bookings were made.
 
 ## The problem
 

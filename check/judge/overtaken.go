@@ -6,7 +6,7 @@ import (
 	"check/record"
 )
 
-// This file has the rules of spec/writes.md, "Writes that are overtaken", and those of if_version.
+// This file has the rules of spec/edits.md, "Writes that are overtaken", and those of if_version.
 
 // ownMoment gives the moment of an edit, unless it is late.
 func (e *entry) ownMoment() record.Minute {

@@ -8,7 +8,7 @@ import (
 	"check/record"
 )
 
-// This file has the rules of spec/writes.md, "Time that is over". Of the load's edits, only cancels ask for a rewrite.
+// This file has the rules of spec/edits.md, "Time that is over". Of the load's edits, only cancels ask for a rewrite.
 
 // made gives the minute in which the log says that a write was made.
 func (e *entry) made() record.Minute {

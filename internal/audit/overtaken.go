@@ -10,7 +10,7 @@ import (
 	"emberline/internal/fold"
 )
 
-// fitOvertaken is fit for a book or an amend that has counted only until a later write; see spec/writes.md.
+// fitOvertaken is fit for a book or an amend that has counted only until a later write; see spec/edits.md.
 // Its result has all the booking's slots, so an amend is checked only if those before it are known.
 func (c *checker) fitOvertaken(e client.Entry) error {
 	var allowed []client.Slot

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/state"
 )
 
-// A model follows spec/writes.md in the plainest way: maps, full scans and floating point.
+// A model follows spec/booking.md and spec/edits.md in the plainest way: maps, full scans and floating point.
 type model struct {
 	fleet      map[string]state.Resource
 	writes     map[string]state.Known

@@ -8,7 +8,7 @@ import (
 	"emberline/client"
 )
 
-// This file follows spec/writes.md, "Incidents" and "Duty limits".
+// This file follows spec/agency.md, "Incidents" and "Duty limits".
 
 const incidentsMax, limitsMax, lowestPriority = 4096, 64, 5
 

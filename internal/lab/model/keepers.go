@@ -8,7 +8,7 @@ import (
 	"emberline/client"
 )
 
-// keepersMax is the limit that spec/writes.md gives.
+// keepersMax is the limit that spec/holds.md gives.
 const keepersMax = 1024
 
 // A keeper is on a hold's list. The model works that out from what the writes say.

@@ -7,7 +7,7 @@ import (
 	"emberline/client"
 )
 
-// This file follows spec/writes.md, "Writes that are overtaken".
+// This file follows spec/edits.md, "Writes that are overtaken".
 
 // A deed is a write about a booking, with what it has left of that.
 type deed struct {

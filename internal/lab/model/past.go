@@ -8,7 +8,7 @@ import (
 	"emberline/client"
 )
 
-// This file follows spec/writes.md, "Time that is over".
+// This file follows spec/edits.md, "Time that is over".
 
 // madeAt returns the minute in which a write was made, as its entry has that.
 func madeAt(e *client.Entry) minute {
