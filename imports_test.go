@@ -32,11 +32,12 @@ var layers = [][]string{
 	{"internal/booking"},
 	{"internal/bayou", "internal/changes"},
 	{"internal/state", "internal/disk", "client"},
-	{"internal/release", "internal/fold", "internal/knownbug", "internal/long"},
+	{"internal/schema"},
+	{"internal/release", "internal/fold", "internal/mem", "internal/expect", "internal/knownbug", "internal/long"},
 }
 
 // core is the code that the simulation runs.
-var core = []string{"internal/state", "internal/bayou", "internal/changes", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/session", "internal/replica"}
+var core = []string{"internal/schema", "internal/mem", "internal/state", "internal/bayou", "internal/changes", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/session", "internal/replica"}
 
 var effects = []string{"os", "net", "crypto/rand", "math/rand", "syscall", "golang.org/x/sys", "io/ioutil"}
 
@@ -66,7 +67,7 @@ var bans = []struct {
 	},
 	{
 		[]string{"internal/lab/model", "internal/lab/history", "internal/lab/stories"},
-		[]string{"emberline/internal/state", "emberline/internal/changes", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
+		[]string{"emberline/internal/schema", "emberline/internal/state", "emberline/internal/changes", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
 		"a checker that shares the store's logic shares its bugs",
 	},
 }

@@ -16,7 +16,7 @@ import (
 	"emberline/client"
 	"emberline/internal/demand"
 	"emberline/internal/phrase"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 type holdCmd struct {
@@ -188,5 +188,5 @@ func (c *holdSuggestCmd) suggest(ctx context.Context, d *desk) ([]demand.Use, er
 		known[id] = true
 	}
 	uses := slices.DeleteFunc(tally.Suggest(c.Site, math.MaxInt), func(u demand.Use) bool { return !known[u.Resource] })
-	return uses[:min(len(uses), c.Most, state.HoldResourcesMax)], nil
+	return uses[:min(len(uses), c.Most, schema.HoldResourcesMax)], nil
 }

@@ -12,7 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/phrase"
 	"emberline/internal/profile"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 )
 
@@ -183,7 +183,7 @@ type revokeTokenCmd struct {
 }
 
 func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
-	if _, isID := state.ParseKeyID(c.Target); !isID {
+	if _, isID := schema.ParseKeyID(c.Target); !isID {
 		id, err := loadIdentity(c.Identity)
 		if err != nil {
 			return err

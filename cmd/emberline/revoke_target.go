@@ -12,7 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/enrol"
 	"emberline/internal/fold"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 )
 
@@ -121,7 +121,7 @@ func (t *targets) key(wanted string, force bool) (client.Key, error) {
 			candidates = append(candidates, t.describe(k))
 		}
 	}
-	if _, isKey := state.ParseKeyID(wanted); isKey && wanted != "" && len(named) == 0 {
+	if _, isKey := schema.ParseKeyID(wanted); isKey && wanted != "" && len(named) == 0 {
 		return client.Key{Key: wanted}, t.checkUnmetKey(wanted, force)
 	}
 	switch {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 )
 
@@ -26,7 +26,7 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 		client.Key{Name: "west", Role: trust.Voter, Key: waiting})
 	known.voters = []client.Voter{{Name: "west", Key: waiting, Standing: client.StandingWaiting}}
 	known.given = func(name string) (trust.KeyID, time.Time) {
-		key, _ := state.ParseKeyID(map[string]string{"e41@valley": valley, "h7@office": own, "h10@office": replacement}[name])
+		key, _ := schema.ParseKeyID(map[string]string{"e41@valley": valley, "h7@office": own, "h10@office": replacement}[name])
 		return key, time.Date(2027, 8, 1, 14, 5, 0, 0, time.UTC)
 	}
 	replica := func(name string) (string, error) { k, err := known.key(name, false); return k.Key, err }

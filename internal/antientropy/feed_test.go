@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/antientropy/chain"
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -30,7 +30,7 @@ func (l *fedLog) head() bayou.CSN { return bayou.CSN(len(l.entries)) }
 
 // grow appends blocks of 20 commits by one stream. A segment has 200, as it would with long notes.
 func (l *fedLog) grow(commits int, stream bayou.Stream) {
-	result := (&state.Result{Outcome: state.Applied, By: "ana"}).Encode()
+	result := (&schema.Result{Outcome: schema.Applied, By: "ana"}).Encode()
 	for range commits / 20 {
 		first := len(l.entries)
 		for n := first; n < first+20; n++ {

@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -277,7 +277,7 @@ func TestNoReceiptComesAheadOfAnArchive(t *testing.T) {
 		s := newSide(t, Far)
 		s.terms.Sign, s.terms.ReceiptLag = func(*wire.Receipts) {}, 1
 		s.commit(10)
-		archive := booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}
+		archive := booking.Request{Op: booking.Archive, Before: 1, By: schema.Author{Name: "ops", Rights: schema.Admin}}
 		s.log.Accept("archive", archive.Encode(), time.Unix(1e9, 0))
 		s.commit(500)
 		s.Greet(wire.Hello{})

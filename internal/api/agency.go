@@ -13,6 +13,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -152,11 +153,11 @@ func incidentAsSent(r *booking.Request) *client.PutIncident {
 
 // limitOf leaves hours that are out of range as none, which the rules refuse by name.
 func limitOf(op *client.PutLimit) *state.Limit {
-	minutes := func(hours float64) state.Minute {
+	minutes := func(hours float64) schema.Minute {
 		if hours < 0 || hours*60 > booking.LimitWindowMax {
 			return 0
 		}
-		return state.Minute(math.Round(hours * 60))
+		return schema.Minute(math.Round(hours * 60))
 	}
 	if op.Remove {
 		return &state.Limit{ID: op.ID}
@@ -169,4 +170,4 @@ func limitAsSent(r *booking.Request) *client.PutLimit {
 	return &client.PutLimit{ID: l.ID, Kind: l.Kind, Tag: l.Tag, Hours: hoursOf(l.Most), InHours: hoursOf(l.Per), Remove: r.Removes}
 }
 
-func hoursOf(m state.Minute) float64 { return float64(m) / 60 }
+func hoursOf(m schema.Minute) float64 { return float64(m) / 60 }

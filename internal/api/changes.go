@@ -15,6 +15,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -47,7 +48,7 @@ func (rd *reader) listRoutes() []route {
 func (c *call) filter() state.Filter {
 	q := &c.query
 	f := state.Filter{
-		Labels: state.Labels{Owner: q.text(ownerParam), Crew: q.name(crewParam), Incident: q.name(incidentParam)},
+		Labels: schema.Labels{Owner: q.text(ownerParam), Crew: q.name(crewParam), Incident: q.name(incidentParam)},
 		Window: q.window(fromParam, toParam),
 	}
 	if q.flag(mineParam) && f.Owner == "" {
@@ -59,7 +60,7 @@ func (c *call) filter() state.Filter {
 // changesFilter gives a crew its own changes, unless it asks for others.
 func (c *call) changesFilter() state.Filter {
 	f := c.filter()
-	if f.Joined = !c.query.flag(apartParam); f.Labels == (state.Labels{}) && !c.oversees() {
+	if f.Joined = !c.query.flag(apartParam); f.Labels == (schema.Labels{}) && !c.oversees() {
 		f.Owner = c.caller.Name
 	}
 	f.Untold, f.ByPriority = c.query.flag(untoldParam), f.Owner == ""
@@ -140,13 +141,13 @@ func (rd *reader) clock() time.Time {
 	return time.Now()
 }
 
-func (rd *reader) now() state.Minute { return state.MinuteOf(rd.clock()) }
+func (rd *reader) now() schema.Minute { return schema.MinuteOf(rd.clock()) }
 
 func tallyOf(list *state.ChangeList) client.Tally {
 	tally := client.Tally{Counts: map[client.ChangeKind]int{}, Past: list.Past}
 	for kind, n := range list.Counts {
 		if n > 0 {
-			tally.Counts[client.ChangeKind(state.ChangeKind(kind).String())] = n
+			tally.Counts[client.ChangeKind(schema.ChangeKind(kind).String())] = n
 		}
 	}
 	return tally
@@ -168,8 +169,8 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 		was, tentative := slices.Clone(c.Was), c.Tentative || b.Tentative
 		for i := range c.Joined {
 			other := &c.Joined[i]
-			was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s state.Slot) bool {
-				return slices.ContainsFunc(was, func(known state.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
+			was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s schema.Slot) bool {
+				return slices.ContainsFunc(was, func(known schema.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
 			})...)
 			if mark := markAsSent(new(changes.MarkOf(other, uint64(readAt)))); len(sent.Mark)+len(mark) < joinedMarkMax {
 				sent.Mark += markSeparator + mark
@@ -184,7 +185,7 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 // The mark of a refilled change is those of all that it stands for. Any that don't fit one write stay listed.
 const markSeparator, joinedMarkMax = ".", 8000
 
-func askedOf(slots []state.Slot) (asked []client.Asked) {
+func askedOf(slots []schema.Slot) (asked []client.Asked) {
 	for _, s := range slots {
 		a := client.Asked{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time()}
 		if s.Choice != 0 {

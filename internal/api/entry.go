@@ -13,7 +13,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // EntryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
@@ -54,7 +55,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 // answeredOtherwise reports whether a copy's own answer differs from the one that it is decided by.
 func answeredOtherwise(r *booking.Request) bool {
 	first, own := &r.Shown, r.Answer()
-	return own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) ||
+	return own.Pending != first.Pending || own.Known != first.Known || !schema.SameSlots(own.Slots, first.Slots) ||
 		slices.ContainsFunc(r.Steps, func(s booking.Step) bool { return answeredOtherwise(&s.Request) })
 }
 
@@ -69,14 +70,14 @@ func timeOf(seconds uint32) (t time.Time) {
 // PlacesAsSent returns those that a request knows.
 func PlacesAsSent(r *booking.Request) (sent []client.Place) {
 	for _, p := range r.Places() {
-		if lat, lon := p.At.Degrees(); p.At != (state.Point{}) {
+		if lat, lon := p.At.Degrees(); p.At != (geo.Point{}) {
 			sent = append(sent, client.Place{Resource: p.Resource, Point: client.Point{Lat: lat, Lon: lon}})
 		}
 	}
 	return sent
 }
 
-func linesAsSent(lines []state.Line) (sent []client.Line) {
+func linesAsSent(lines []schema.Line) (sent []client.Line) {
 	for _, l := range lines {
 		sent = append(sent, client.Line{Line: fmt.Sprintf("%016x", l.ID), Epoch: l.Epoch})
 	}
@@ -90,7 +91,7 @@ func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
 		CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened,
 	}
 	if s.At != 0 {
-		shown.At = min(s.At, state.MinuteMax).Time() // a logged ticket may have a later one, which means the same
+		shown.At = min(s.At, schema.MinuteMax).Time() // a logged ticket may have a later one, which means the same
 	}
 	for i := range shown.Slots {
 		shown.Slots[i].Resource = strings.ToValidUTF8(shown.Slots[i].Resource, "?")
@@ -115,19 +116,19 @@ func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
 func shownOf(s *client.Shown) booking.Shown {
 	shown := booking.Shown{
 		Pending: s.Outcome == client.Pending, Known: s.Outcome == client.Rejected || len(s.Slots) > 0, Stands: s.Stands,
-		Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened},
+		Cause: schema.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened},
 	}
 	if !s.At.IsZero() {
-		shown.At = state.MinuteOf(s.At)
+		shown.At = schema.MinuteOf(s.At)
 	}
 	shown.Slots, shown.Unsettled = slotsAsStored(s.Slots), slotsAsStored(s.Unsettled)
 	return shown
 }
 
-func slotsAsStored(sent []client.Slot) (slots []state.Slot) {
+func slotsAsStored(sent []client.Slot) (slots []schema.Slot) {
 	for _, slot := range sent {
-		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
-		slots = append(slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
+		w := schema.Window{Start: schema.MinuteOf(slot.Start), End: schema.MinuteOf(slot.End)}
+		slots = append(slots, schema.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
 	}
 	return slots
 }
@@ -164,7 +165,7 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	}
 	var places []booking.Place
 	for _, p := range e.Places {
-		places = append(places, booking.Place{Resource: p.Resource, At: state.PointAt(p.Lat, p.Lon)})
+		places = append(places, booking.Place{Resource: p.Resource, At: geo.PointAt(p.Lat, p.Lon)})
 	}
 	if r.SetPlaces(places); e.Keeping != nil {
 		if r.Keeping, err = keepingOf(&e); err != nil {
@@ -176,14 +177,14 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		r.Accepted = uint32(e.AcceptedAt.Unix())
 	}
 	if r.Outdated = e.Outdated; !e.MadeAt.IsZero() {
-		r.Made = state.MinuteOf(e.MadeAt)
+		r.Made = schema.MinuteOf(e.MadeAt)
 	}
 	for _, l := range e.Lines {
 		id, err := strconv.ParseUint(l.Line, 16, 64)
 		if err != nil {
 			return *r, err
 		}
-		r.Lines = append(r.Lines, state.Line{ID: id, Epoch: l.Epoch})
+		r.Lines = append(r.Lines, schema.Line{ID: id, Epoch: l.Epoch})
 	}
 	for _, position := range e.After {
 		name, err := NameOf(position)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"emberline/client"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -34,7 +35,7 @@ func watchOf(c *call) (w listWatch) {
 	return w
 }
 
-func (w *listWatch) look(view state.Reader, now state.Minute) {
+func (w *listWatch) look(view state.Reader, now schema.Minute) {
 	if w.changes {
 		w.list = view.Changes(w.filter, now, state.Cursor{}, 0)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/client"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -28,7 +29,7 @@ type drawnUnit struct {
 // A look is all that a map shows of a unit, but for its tags, which can't be compared.
 type look struct {
 	id, kind   string
-	attributes state.Attributes
+	attributes schema.Attributes
 	inService  bool
 	sighting
 	claim          state.Claim
@@ -67,14 +68,14 @@ func (t *tracker) getMap(c *call) (any, error) {
 	return answer, nil
 }
 
-func mapUnits(view state.Reader, now state.Minute) (units []mappedUnit) {
+func mapUnits(view state.Reader, now schema.Minute) (units []mappedUnit) {
 	const unitsAtOnce = 256
-	present := state.Window{Start: now, End: now + 1}
+	present := schema.Window{Start: now, End: now + 1}
 	for some := view.Resources("", unitsAtOnce); len(some) > 0; some = view.Resources(some[len(some)-1].ID, unitsAtOnce) {
 		for _, r := range some {
 			view.Spend(workPerUnit)
 			u := mappedUnit{look{id: r.ID, kind: r.Kind, attributes: r.Attributes, sighting: sighting{r.At, view.Sighted(r.ID)}}, r.Tags}
-			u.inService = view.Obstacle(r.ID, present, "") != state.CauseOutOfService
+			u.inService = view.Obstacle(r.ID, present, "") != schema.CauseOutOfService
 			for _, claim := range view.Claims(r.ID, present, 1) {
 				row, _ := view.Row(claim.Booking)
 				u.claim, u.crew, u.incident = claim, row.Crew, row.Incident

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/handover"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -70,7 +71,7 @@ func (rd *reader) listHappenings(c *call) (any, error) {
 	q := handover.Query{Since: uint32(min(max(since.Unix(), 1), math.MaxUint32)), Labels: c.filter().Labels}
 	unit, after, limit := c.query.name(unitParam), bayou.CSN(c.query.count(afterCommitParam, 63)), c.query.limit()
 	var floor, head bayou.CSN
-	var closed state.Minute
+	var closed schema.Minute
 	err = rd.read(c, func(view state.Reader) {
 		if floor, head, closed = bayou.CSN(view.Base()), bayou.CSN(view.Head()), view.Season().Before; unit != "" {
 			q.Resource = c.query.resource(view, unitParam, unit)

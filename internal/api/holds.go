@@ -11,6 +11,8 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -66,7 +68,7 @@ func (rd *reader) listServiceWindows(c *call) (any, error) {
 	return &list, err
 }
 
-func serviceWindowsOf(view state.Reader, resource string, during state.Window) (list []client.ServiceWindow) {
+func serviceWindowsOf(view state.Reader, resource string, during schema.Window) (list []client.ServiceWindow) {
 	for _, w := range view.ServiceWindows(resource) {
 		if w.Overlaps(during) {
 			list = append(list, client.ServiceWindow{ID: w.ID, Start: w.Start.Time(), End: w.End.Time(), State: stateOf(w.Tentative), By: w.By, Note: w.Note})
@@ -76,8 +78,8 @@ func serviceWindowsOf(view state.Reader, resource string, during state.Window) (
 	return list
 }
 
-func holdOf(op *client.PutHold) (h *state.HoldTerms, p *client.Problem) {
-	if h = (&state.HoldTerms{ID: op.ID}); len(op.Resources) == 0 {
+func holdOf(op *client.PutHold) (h *schema.HoldTerms, p *client.Problem) {
+	if h = (&schema.HoldTerms{ID: op.ID}); len(op.Resources) == 0 {
 		if op.Resources == nil {
 			return h, invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
 		}
@@ -105,7 +107,7 @@ func checkIdleTerms(op *client.PutHold) *client.Problem {
 	return p
 }
 
-func holdAsSent(h *state.HoldTerms) *client.PutHold {
+func holdAsSent(h *schema.HoldTerms) *client.PutHold {
 	if len(h.Resources) == 0 {
 		return client.EndHold(h.ID)
 	}
@@ -116,7 +118,7 @@ func holdAsSent(h *state.HoldTerms) *client.PutHold {
 	return op
 }
 
-func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
+func windowOf(start, end time.Time) (w schema.Window, p *client.Problem) {
 	var first, second *client.Problem
 	w.Start, first = minuteOf("start", start)
 	w.End, second = minuteOf("end", end)
@@ -124,21 +126,21 @@ func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
 }
 
 // available reports whether a resource that is free is not kept from the site.
-func available(view state.Reader, site string, w state.Window) func(*state.Resource, state.Distance) bool {
-	return func(r *state.Resource, _ state.Distance) bool {
-		return w.Start >= view.Season().Before && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
+func available(view state.Reader, site string, w schema.Window) func(*schema.Resource, geo.Distance) bool {
+	return func(r *schema.Resource, _ geo.Distance) bool {
+		return w.Start >= view.Season().Before && !booking.KeptFrom(view, site, schema.Slot{Resource: r.ID, Window: w})
 	}
 }
 
 // HoldEffectsAsSent returns the switch of a hold that is among some effects, and the keepers that they change.
-func HoldEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, keepers []client.Keeper) {
+func HoldEffectsAsSent(effects []schema.Effect) (switched *client.SwitchHold, keepers []client.Keeper) {
 	for i := range effects {
 		switch e := &effects[i]; e.Kind {
-		case state.SwitchHold:
+		case schema.SwitchHold:
 			switched = &client.SwitchHold{ID: e.Of, InForce: e.InForce}
-		case state.KeepHold:
-			in := state.ReadRow(e.Note)
-			for _, k := range in.Keepers(state.KeepersMax) {
+		case schema.KeepHold:
+			in := schema.ReadRow(e.Note)
+			for _, k := range in.Keepers(schema.KeepersMax) {
 				keepers = append(keepers, keeperAsSent(k))
 			}
 		}
@@ -146,11 +148,11 @@ func HoldEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, kee
 	return switched, keepers
 }
 
-func keeperAsSent(k state.Keeper) client.Keeper {
-	by := authorAsSent(state.Author{Via: k.Key})
+func keeperAsSent(k schema.Keeper) client.Keeper {
+	by := authorAsSent(schema.Author{Via: k.Key})
 	return client.Keeper{
 		Name: k.Name, Replica: by.Replica, ReplicaIssuer: by.ReplicaIssuer,
-		Server: k.Server, Back: k.Back, Answered: k.Duty == state.HasAnswered, Left: k.Duty == state.HasLeft,
+		Server: k.Server, Back: k.Back, Answered: k.Duty == schema.HasAnswered, Left: k.Duty == schema.HasLeft,
 	}
 }
 
@@ -161,7 +163,7 @@ func KeepingAsSent(k *booking.Keeping) *client.Keeping {
 	}
 	sent := &client.Keeping{Server: k.Server, Asked: k.Asked}
 	for _, named := range k.Named {
-		sent.Named = append(sent.Named, keeperAsSent(state.Keeper{Name: named.Name, Key: named.Key}))
+		sent.Named = append(sent.Named, keeperAsSent(schema.Keeper{Name: named.Name, Key: named.Key}))
 	}
 	for _, p := range k.After {
 		sent.After = append(sent.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
@@ -182,14 +184,14 @@ func keepingOf(e *client.Entry) (*booking.Keeping, error) {
 		if err != nil {
 			return nil, err
 		}
-		k.Named = append(k.Named, state.Keeper{Name: named.Name, Key: by.Via})
+		k.Named = append(k.Named, schema.Keeper{Name: named.Name, Key: by.Via})
 	}
 	for _, p := range e.Keeping.After {
 		name, err := NameOf(p)
 		if err != nil {
 			return nil, err
 		}
-		k.After = append(k.After, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})
+		k.After = append(k.After, schema.Position{Stream: uint64(name.Stream), Seq: name.Seq})
 	}
 	return k, nil
 }

@@ -15,7 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 const (
@@ -160,7 +160,7 @@ func FuzzBody(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		check := func(w *client.Write) *client.Problem {
-			request, p := requestOf(w, state.Author{})
+			request, p := requestOf(w, schema.Author{})
 			if p != nil {
 				return p
 			}
@@ -172,7 +172,7 @@ func FuzzBody(f *testing.F) {
 			if err := newBody(bytes.NewReader(must(json.Marshal(writeOf(w.ID, &stored))))).only(&logged); err != nil {
 				t.Fatal(err)
 			}
-			if again, p := requestOf(&logged, state.Author{}); p != nil || again.Encode() != request.Encode() {
+			if again, p := requestOf(&logged, schema.Author{}); p != nil || again.Encode() != request.Encode() {
 				t.Fatalf("%+v came back as %+v, %v", request, again, p)
 			}
 			return nil

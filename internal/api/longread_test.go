@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -14,7 +15,7 @@ import (
 func TestWritesCommitInTheMiddleOfALongReadWhichDoesNotSeeThem(t *testing.T) {
 	s, ctx := newVoter(t), t.Context()
 	must(s.SubmitBatch(ctx, []client.Write{book("a:1", "T-1", 1, 2), book("a:2", "T-2", 1, 2)}, final))
-	all := state.Filter{Window: state.Window{End: state.MinuteMax}}
+	all := state.Filter{Window: schema.Window{End: schema.MinuteMax}}
 	for i, view := range []replica.View{replica.Committed, replica.Tentative} {
 		var written chan struct{}
 		calls, counts, gaveUp := 0, map[int]bool{}, false

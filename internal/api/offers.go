@@ -11,6 +11,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/fill"
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -63,7 +64,7 @@ func (rd *reader) offersCallOf(c *call) offersCall {
 // requests returns the first of those that the call selects, and whether there are more.
 func (a *offersCall) requests(view state.Reader) (found []state.Unfilled, more bool) {
 	passesOver := func(u state.Unfilled) bool {
-		return a.request != "" && u.Booking != a.request && state.NumberKey(u.Request) != state.NumberKey(a.request) ||
+		return a.request != "" && u.Booking != a.request && schema.NumberKey(u.Request) != schema.NumberKey(a.request) ||
 			a.incidentPart != "" && !strings.Contains(fold.Key(u.Incident), a.incidentPart)
 	}
 	next := new(state.Cursor)

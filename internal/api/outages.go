@@ -9,11 +9,12 @@ import (
 	"strings"
 
 	"emberline/client"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // outagesCursor names the last resource of a page, and the minute from which its slots are still to be read.
-func outagesCursor(resource string, rest state.Minute) string {
+func outagesCursor(resource string, rest schema.Minute) string {
 	return fmt.Sprintf("%d~%s", rest, resource)
 }
 
@@ -29,7 +30,7 @@ func (rd *reader) listOutages(c *call) (any, error) {
 	page := client.OutagesPage{Outages: []client.Outage{}}
 	err = rd.readDuring(c, window, func(view state.Reader) {
 		resources := view.Resources(after, limit+1)
-		if begun, _, known := view.Resource(after); known && state.Minute(from) < window.End {
+		if begun, _, known := view.Resource(after); known && schema.Minute(from) < window.End {
 			resources = slices.Insert(resources, 0, begun)
 		}
 		for i, r := range resources {
@@ -39,7 +40,7 @@ func (rd *reader) listOutages(c *call) (any, error) {
 			}
 			unread := window
 			if r.ID == after {
-				unread.Start = max(window.Start, state.Minute(from))
+				unread.Start = max(window.Start, schema.Minute(from))
 			}
 			hit, rest := claimsHit(view, r, window, unread)
 			for _, claim := range namedClaimsOf(view, hit) {
@@ -56,7 +57,7 @@ func (rd *reader) listOutages(c *call) (any, error) {
 
 // claimsHit returns the claims that a resource can't serve at some time within a window. It looks at the
 // first of those in the unread part of that, and returns the minute from which it has not.
-func claimsHit(view state.Reader, r state.Resource, during, unread state.Window) (hit []state.Claim, rest state.Minute) {
+func claimsHit(view state.Reader, r schema.Resource, during, unread schema.Window) (hit []state.Claim, rest schema.Minute) {
 	outages := view.ServiceWindows(r.ID)
 	if r.InService && len(outages) == 0 {
 		return nil, during.End

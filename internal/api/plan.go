@@ -7,7 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // planOf is translate for a plan. Unless the write says, the plan keeps its alternative if any step keeps its slots.
@@ -27,7 +27,7 @@ func planOf(w *client.Write) (booking.Request, *client.Problem) {
 }
 
 func stepOf(given client.Step, keep *bool) (*booking.Request, *client.Problem) {
-	r, p := translate(new(given.Write()), state.Author{})
+	r, p := translate(new(given.Write()), schema.Author{})
 	switch {
 	case p != nil && p.Field == "":
 		return r, invalid("", "a step has exactly one of book, amend, cancel and release", "give each operation a step of its own")

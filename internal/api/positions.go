@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -37,7 +38,7 @@ type tracker struct {
 
 // A sighting is where a unit was at some second since 1970, or at an unknown time if that is zero.
 type sighting struct {
-	place state.Point
+	place geo.Point
 	at    uint32
 }
 
@@ -124,7 +125,7 @@ func (t *tracker) postPositions(c *call) (any, error) {
 			id, twins := view.Spelling(names[i])
 			if _, _, known := view.Resource(id); !known || twins != nil {
 				answer.Unknown = append(answer.Unknown, names[i])
-			} else if s.place == (state.Point{}) {
+			} else if s.place == (geo.Point{}) {
 				answer.NoFix = append(answer.NoFix, names[i])
 			} else if s.at >= latest[id].at {
 				latest[id] = s

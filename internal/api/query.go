@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/fold"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -278,15 +279,15 @@ func (q *query) number(p param) float64 {
 }
 
 // window reads two times. One that is absent leaves its end of the window open.
-func (q *query) window(start, end param) state.Window {
-	w := state.Window{Start: q.minute(start, 0), End: q.minute(end, math.MaxUint32)}
+func (q *query) window(start, end param) schema.Window {
+	w := schema.Window{Start: q.minute(start, 0), End: q.minute(end, math.MaxUint32)}
 	if w.End <= w.Start {
 		q.fail(invalid(end.name, "is not after "+start.name, "give a window that ends after it starts"))
 	}
 	return w
 }
 
-func (q *query) minute(p param, absent state.Minute) state.Minute {
+func (q *query) minute(p param, absent schema.Minute) schema.Minute {
 	given := q.text(p)
 	if given == "" {
 		return absent

@@ -15,6 +15,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/warn"
@@ -42,8 +44,8 @@ func (rd *reader) read(c *call, f func(state.Reader)) error {
 
 // readDuring is read for a list of what lies in a window. A replica that has forgotten part of that time says so,
 // and one that has forgotten all of it gives no list.
-func (rd *reader) readDuring(c *call, w state.Window, f func(state.Reader)) error {
-	var before state.Minute
+func (rd *reader) readDuring(c *call, w schema.Window, f func(state.Reader)) error {
+	var before schema.Minute
 	err := rd.read(c, func(view state.Reader) {
 		if view.Base() != 0 {
 			before = view.Season().Before
@@ -180,7 +182,7 @@ func (rd *reader) listClaims(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Claims never overlap, so the next page starts where the last one ended.
-	window.Start = max(window.Start, state.Minute(c.query.count(afterNumberParam, 32)))
+	window.Start = max(window.Start, schema.Minute(c.query.count(afterNumberParam, 32)))
 	var page client.ClaimsPage
 	var found bool
 	err := rd.readDuring(c, window, func(view state.Reader) {
@@ -225,7 +227,7 @@ func (rd *reader) listFree(c *call) (any, error) {
 	err := rd.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Tags: tags, Near: &at, WithinM: metres, Window: window}
 		open := available(view, site, window)
-		fits := func(r *state.Resource, distance state.Distance) bool {
+		fits := func(r *schema.Resource, distance geo.Distance) bool {
 			if !open(r, distance) {
 				return false
 			} else if where != "" {
@@ -259,7 +261,7 @@ func rankOf(q *query) state.Rank {
 	if !found || badDistance != nil || badID != nil {
 		q.refuse(afterRankParam)
 	}
-	return state.Rank{Distance: state.Distance(distance), ID: string(id)}
+	return state.Rank{Distance: geo.Distance(distance), ID: string(id)}
 }
 
 var rowsParam = param{name: "rows", schema: yes, doc: "give true for the effects of each commit, or leave it out"}

@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -62,7 +63,7 @@ func writeRules() map[string]map[string]rule {
 		optionalName = textOf(namePattern, 0, booking.NameMax)
 		owner        = textOf(`^([A-Za-z0-9][A-Za-z0-9._-]*(@[A-Za-z0-9][A-Za-z0-9._-]*)?)?$`, 0, booking.NameMax)
 		label        = textOf("", 0, booking.LabelMax)
-		key          = textOf(keyPattern, 0, 2*len(state.KeyID{}))
+		key          = textOf(keyPattern, 0, 2*len(schema.KeyID{}))
 		needs        = listOf(1, booking.NeedsMax)
 		override     = textOf("", 0, booking.NoteMax)
 		hours        = rangeOf(between(huma.TypeNumber, 0, booking.LimitWindowMax/60))
@@ -72,7 +73,7 @@ func writeRules() map[string]map[string]rule {
 		s.MaxProperties = new(booking.AttributesMax)
 		textOf(namePattern, 0, booking.AttributeValueMax)(s.AdditionalProperties.(*huma.Schema))
 	}
-	tags, shift := each(state.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
+	tags, shift := each(schema.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
 	return map[string]map[string]rule{
 		"Batch":       {"writes": listOf(0, client.BatchMax)},
 		"Write":       {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax), "plan": listOf(1, booking.AlternativesMax)},
@@ -82,7 +83,7 @@ func writeRules() map[string]map[string]rule {
 		"Positions":   {"positions": listOf(0, client.BatchMax)},
 		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime":    {"resource": name, "start": minute, "end": minute},
-		"PutHold":     {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
+		"PutHold":     {"id": target, "site": optionalName, "resources": each(schema.HoldResourcesMax, name), "start": minute, "end": minute},
 		"Amend":       {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "override": override},
 		"Release":     {"booking": target, "if_version": optionalID, "at": minute},
 		"Cancel":      {"booking": target, "if_version": optionalID},

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -46,7 +47,7 @@ func TestEveryReadTakesAnySpelling(t *testing.T) {
 func TestAThirdSpellingOfTwinsIsRefusedInARead(t *testing.T) {
 	tables := state.New()
 	for i, id := range []string{"Tender 7", "tender 7"} {
-		put := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.PutResource, Resource: state.Resource{ID: id, Kind: "tender"}}}}
+		put := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.PutResource, Resource: schema.Resource{ID: id, Kind: "tender"}}}}
 		must(0, tables.Apply(uint64(i+1), 1, uint64(i+1), "put"+id[:1], put.Encode()))
 	}
 	var q query

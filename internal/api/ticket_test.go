@@ -13,6 +13,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -23,10 +24,10 @@ const (
 
 // madeUp are writes with tickets that no replica gives, less their first 7 bytes: a minute after the year 9999, and a resource that is no UTF-8.
 var madeUp = func() [][2]string {
-	late := string(state.AppendAttribute(nil, 132, string(binary.AppendUvarint(nil, math.MaxUint32))+"\x00\x00"))
-	garbled := string(state.AppendAttribute(nil, 129, "\x00\x01\x01\xff"))
+	late := string(schema.AppendAttribute(nil, 132, string(binary.AppendUvarint(nil, math.MaxUint32))+"\x00\x00"))
+	garbled := string(schema.AppendAttribute(nil, 129, "\x00\x01\x01\xff"))
 	ofStep := func(shown string) string {
-		return string(state.AppendAttribute(nil, 150, string(state.AppendText(nil, shown))))
+		return string(schema.AppendAttribute(nil, 150, string(schema.AppendText(nil, shown))))
 	}
 	return [][2]string{
 		{aRelease, "\x00" + late},
@@ -48,7 +49,7 @@ func FuzzWhatIsAcceptedCanBeShown(f *testing.F) {
 		if json.Unmarshal([]byte(body), &w) != nil || w.ID == "" {
 			return
 		}
-		r, p := requestOf(&w, state.Author{Name: "ana", Rights: state.Admin})
+		r, p := requestOf(&w, schema.Author{Name: "ana", Rights: schema.Admin})
 		if p != nil {
 			return
 		}
@@ -78,7 +79,7 @@ func showAndReadBack(t *testing.T, id string, r *booking.Request) {
 }
 
 func TestALogWithAnAlteredTicketCanBeRead(t *testing.T) {
-	r := &booking.Request{Op: booking.Release, Booking: "a:0", By: state.Author{Name: "ana", Rights: state.Crew}}
+	r := &booking.Request{Op: booking.Release, Booking: "a:0", By: schema.Author{Name: "ana", Rights: schema.Crew}}
 	r.Accepted, r.Shown.At = 1<<30, math.MaxUint32
 	showAndReadBack(t, "a:1", r)
 	if tables := state.New(); r.UseTicket(tables, "a:1", r.Ticket(tables, "a:1")) {

@@ -12,8 +12,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/trust"
 )
 
@@ -100,7 +100,7 @@ func (o *operator) upgrade(c *call) (any, error) {
 	case results[0].Commit == 0:
 		return nil, problem(http.StatusServiceUnavailable, "", "the upgrade is write "+results[0].ID+", which will take effect once there is a primary to commit it",
 			"roll no voter back, and watch the level in /v1/status")
-	case results[0].Outcome != state.Applied:
+	case results[0].Outcome != schema.Applied:
 		return nil, problem(http.StatusConflict, "", "the primary rejected the upgrade: "+results[0].Reason, "nothing has changed")
 	}
 	plan.Level = plan.To

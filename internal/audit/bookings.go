@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"emberline/client"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -23,7 +24,7 @@ func (c *checker) compareBookings(ctx context.Context, replica *client.Client) (
 		}
 	}
 	// The rest have been cancelled or moved since, or else are wrong.
-	all := state.Filter{Window: state.Window{End: state.MinuteMax}}
+	all := state.Filter{Window: schema.Window{End: schema.MinuteMax}}
 	for after := new(state.Cursor); after != nil; {
 		var page []state.Booking
 		page, after = c.tables.Bookings(all, *after, pageSize)
@@ -60,7 +61,7 @@ func (c *checker) compareBooking(got client.Booking) (mismatch string) {
 		got.ID, got.Owner, got.Status, got.Slots, got.Version, want.Owner, slots, want.Version)
 }
 
-func clientSlots(slots []state.Slot) (converted []client.Slot) {
+func clientSlots(slots []schema.Slot) (converted []client.Slot) {
 	for _, s := range slots {
 		converted = append(converted, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
 	}

@@ -7,7 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // clash is a true log: two tenders, two bookings of the first, a copy of one of those, and a cancel.
@@ -146,7 +146,7 @@ func TestACommitIsDecidedAgainOnlyByItsOwnRevisionOfTheRules(t *testing.T) {
 		{"a later primary", "tags", booking.Revision + 1, true},
 	} {
 		log, check, report := clash(), newChecker(), Report{Commits: 6}
-		recorded := state.Result{Outcome: state.Rejected, Cause: state.CauseMalformed, By: "desk", At: uint32(log[5].CommittedAt.Unix())}
+		recorded := schema.Result{Outcome: schema.Rejected, Cause: schema.CauseMalformed, By: "desk", At: uint32(log[5].CommittedAt.Unix())}
 		if c.revision != 0 {
 			recorded.SetRevision(c.revision)
 		}

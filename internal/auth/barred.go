@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -18,22 +19,22 @@ import (
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
-	final   state.Revocations
-	all     state.Revocations // the final ones, and then the tentative
+	final   schema.Revocations
+	all     schema.Revocations // the final ones, and then the tentative
 	roster  commit.Roster
 	relayed commit.Roster // a laptop's, from its server
 }
 
 // Final lists the committed revocations.
-func (b *Barred) Final() []state.Revoked { return b.final.All() }
+func (b *Barred) Final() []schema.Revoked { return b.final.All() }
 
 // Tentative lists the revocations that have yet to commit.
-func (b *Barred) Tentative() []state.Revoked { return b.all.All()[len(b.Final()):] }
+func (b *Barred) Tentative() []schema.Revoked { return b.all.All()[len(b.Final()):] }
 
 // Token reports whether a's token is to be refused.
-func (b *Barred) Token(a state.Author) bool {
-	a.Via = state.Credential{}
-	return b.all.Bars(&a) != state.CauseNone
+func (b *Barred) Token(a schema.Author) bool {
+	a.Via = schema.Credential{}
+	return b.all.Bars(&a) != schema.CauseNone
 }
 
 // Replica reports whether a peer's links are to be refused. A voter's are only
@@ -56,7 +57,7 @@ func (b *Barred) File(k Key) bool { return b.Replica(k) || b.finally(k.Credentia
 func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
 	revoked := 0
 	for _, voter := range b.relayed.Voters {
-		if b.finally(state.Credential{ID: voter.Key}) {
+		if b.finally(schema.Credential{ID: voter.Key}) {
 			revoked++
 		}
 	}
@@ -64,28 +65,28 @@ func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
 }
 
 // Signatures reports whether a final revocation extends to what a key has signed.
-func (b *Barred) Signatures(key state.KeyID) bool {
-	return b.finally(state.Credential{Issuer: key})
+func (b *Barred) Signatures(key schema.KeyID) bool {
+	return b.finally(schema.Credential{Issuer: key})
 }
 
 // AnySignatures reports whether that is so of any key.
 func (b *Barred) AnySignatures() bool {
-	return slices.ContainsFunc(b.Final(), func(r state.Revoked) bool { return r.Issued })
+	return slices.ContainsFunc(b.Final(), func(r schema.Revoked) bool { return r.Issued })
 }
 
-func (b *Barred) finally(c state.Credential) bool {
-	return b.final.Bars(&state.Author{Via: c}) != state.CauseNone
+func (b *Barred) finally(c schema.Credential) bool {
+	return b.final.Bars(&schema.Author{Via: c}) != schema.CauseNone
 }
 
 // Revoked reports whether any revocation names a replica, final or not.
 func (b *Barred) Revoked(k Key) bool {
-	return b.all.Bars(&state.Author{Via: k.Credential}) != state.CauseNone
+	return b.all.Bars(&schema.Author{Via: k.Credential}) != schema.CauseNone
 }
 
 // A Watch keeps Barred up to date.
 type Watch struct {
 	barred  *Barred
-	final   state.Revocations
+	final   schema.Revocations
 	finalID map[string]bool
 	inHead  int // how many revocations the head had at the last look
 	pending []pendingRevocation
@@ -94,13 +95,13 @@ type Watch struct {
 }
 
 type pendingRevocation struct {
-	state.Revoked
-	by state.Author
+	schema.Revoked
+	by schema.Author
 }
 
 // NewWatch starts from what a replica has saved: the final revocations, the roster that its server
 // has relayed, and the tentative writes.
-func NewWatch(final []state.Revoked, relayed commit.Roster, saved []*bayou.Write) *Watch {
+func NewWatch(final []schema.Revoked, relayed commit.Roster, saved []*bayou.Write) *Watch {
 	w := &Watch{finalID: map[string]bool{}, relayed: relayed}
 	w.addFinal(final)
 	w.Notice(saved)
@@ -108,7 +109,7 @@ func NewWatch(final []state.Revoked, relayed commit.Roster, saved []*bayou.Write
 	return w
 }
 
-func (w *Watch) addFinal(list []state.Revoked) (news []state.Revoked) {
+func (w *Watch) addFinal(list []schema.Revoked) (news []schema.Revoked) {
 	for _, revoked := range list {
 		if !w.finalID[revoked.ID] {
 			w.finalID[revoked.ID] = true
@@ -144,7 +145,7 @@ func (w *Watch) HearRoster(roster commit.Roster) bool {
 func (w *Watch) publish(roster commit.Roster) {
 	// What a token or replica does after its revocation is final can only be rejected.
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
-		return w.finalID[p.ID] || w.final.Bars(&p.by) != state.CauseNone
+		return w.finalID[p.ID] || w.final.Bars(&p.by) != schema.CauseNone
 	})
 	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster, relayed: w.relayed}, false
 	for _, p := range w.pending {
@@ -157,7 +158,7 @@ func (w *Watch) Barred() *Barred { return w.barred }
 
 // Update takes the committed state and the roster. It returns the revocations that have become
 // final, and reports whether Barred has changed.
-func (w *Watch) Update(head *state.Tables, roster commit.Roster) (final []state.Revoked, changed bool) {
+func (w *Watch) Update(head *state.Tables, roster commit.Roster) (final []schema.Revoked, changed bool) {
 	committed, pending := head.Revocations(), len(w.pending)
 	final = w.addFinal(committed.All()[w.inHead:])
 	w.inHead = len(committed.All())
@@ -178,5 +179,5 @@ func Disowned(key trust.KeyID, head *state.Tables, roster commit.Roster) bool {
 		return false
 	}
 	revoked := head.Revocations()
-	return revoked.Bars(&state.Author{Via: state.Credential{ID: key}}) != state.CauseNone
+	return revoked.Bars(&schema.Author{Via: schema.Credential{ID: key}}) != schema.CauseNone
 }

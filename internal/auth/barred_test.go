@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -19,10 +20,10 @@ func TestRelayedRosterLetsRevokedVotersInOnlyIfTheyAreAMajority(t *testing.T) {
 		b.relayed.Voters = append(b.relayed.Voters, commit.Voter{Name: name, Key: keyOf(name)})
 	}
 	barred := func(name string) bool {
-		return b.Replica(Key{Name: name, Role: wire.Voter, Credential: state.Credential{ID: keyOf(name)}})
+		return b.Replica(Key{Name: name, Role: wire.Voter, Credential: schema.Credential{ID: keyOf(name)}})
 	}
 	revoke := func(name string) {
-		r := state.Revoked{ID: name}
+		r := schema.Revoked{ID: name}
 		r.Replica = keyOf(name)
 		b.final.Add(r)
 	}
@@ -39,18 +40,18 @@ func TestRelayedRosterLetsRevokedVotersInOnlyIfTheyAreAMajority(t *testing.T) {
 }
 
 func TestARevokedVotersFilesAreRefusedWhateverTheRoster(t *testing.T) {
-	key := Key{Name: "a", Role: wire.Voter, Credential: state.Credential{ID: keyOf("a")}}
+	key := Key{Name: "a", Role: wire.Voter, Credential: schema.Credential{ID: keyOf("a")}}
 	b := Barred{roster: commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: "a", Key: key.ID}}}}
-	if b.final.Add(state.Revoked{Revocation: state.Revocation{Replica: key.ID}}); !b.File(key) {
+	if b.final.Add(schema.Revoked{Revocation: schema.Revocation{Replica: key.ID}}); !b.File(key) {
 		t.Error("its file is taken")
 	}
 }
 
 func TestARevocationThatLosesItsClientLapses(t *testing.T) {
-	victim := state.Author{Token: state.Credential{ID: keyOf("token")}}
-	revoke := booking.Request{Op: booking.Revoke, By: state.Author{Name: "chief", Rights: state.Admin}, Revocation: state.Revocation{Token: victim.Token.ID}}
+	victim := schema.Author{Token: schema.Credential{ID: keyOf("token")}}
+	revoke := booking.Request{Op: booking.Revoke, By: schema.Author{Name: "chief", Rights: schema.Admin}, Revocation: schema.Revocation{Token: victim.Token.ID}}
 	w, head := NewWatch(nil, commit.Roster{}, []*bayou.Write{{ID: "ops.script:2", Body: revoke.Encode()}}), state.New()
-	lost := state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: "chief", At: 1}
+	lost := schema.Result{Outcome: schema.Conflict, Cause: schema.CauseForeignID, By: "chief", At: 1}
 	if err := head.Apply(1, 1, 1, "ops.script:2", lost.Encode()); err != nil || !w.Barred().Token(victim) {
 		t.Fatal("the revocation is not in force while it waits: ", err)
 	}

@@ -1,7 +1,7 @@
 package auth
 
 import (
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -9,7 +9,7 @@ import (
 type Key struct {
 	Name string
 	Role wire.Role
-	state.Credential
+	schema.Credential
 }
 
 // Keys are those that a replica has seen for itself, in a handshake or an enrolment, in the order

@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 const (
@@ -175,7 +175,7 @@ func (f connection) run(b *testing.B, s *season) {
 				for _, e := range block.Entries {
 					if k, ok := c.Tentative().Lookup(e.ID); ok && k.Commit == 0 {
 						_, result := c.Execution(k.Depth)
-						if shown++; !state.SameSlots(slotsIn(result), slotsIn(e.Result)) {
+						if shown++; !schema.SameSlots(slotsIn(result), slotsIn(e.Result)) {
 							wrong++
 						}
 					}
@@ -198,8 +198,8 @@ func mustReceive(l *bayou.Log, from *bayou.Peer, writes []*bayou.Write) {
 	}
 }
 
-func slotsIn(result string) []state.Slot {
-	var r state.Result
+func slotsIn(result string) []schema.Slot {
+	var r schema.Result
 	if err := r.Decode(result); err != nil {
 		panic(err)
 	}

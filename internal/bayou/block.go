@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -38,7 +39,7 @@ const (
 	// segmentBytes of ids and results end a segment. Packed, it then takes less than 64 KiB.
 	segmentBytes = 56 << 10
 	// BlockBytesMax leaves room for the largest entry to be the last of a segment.
-	BlockBytesMax = segmentBytes + state.PlanResultMax + 1<<10
+	BlockBytesMax = segmentBytes + schema.PlanResultMax + 1<<10
 )
 
 // A Size measures consecutive entries.
@@ -117,9 +118,9 @@ func (b Block) Kept() Block {
 func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
 
 // Entry returns one of the block's entries as the tables take it.
-func (b *Block) Entry(i int) (at state.Position, id, result string) {
+func (b *Block) Entry(i int) (at schema.Position, id, result string) {
 	e := &b.Entries[i]
-	return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
+	return schema.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
 }
 
 // Tips returns the last write of each stream in the block.

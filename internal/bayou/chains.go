@@ -1,6 +1,9 @@
 package bayou
 
-import "emberline/internal/state"
+import (
+	"emberline/internal/schema"
+	"emberline/internal/state"
+)
 
 // chains divide the writes of a round among lanes. Those with one subject make a chain, since each builds on the one before.
 // A lot is what a lane takes at a time: whole chains, one after another. Writes go by their places in the round.
@@ -23,7 +26,7 @@ func (c *chains) divide(writes []*Write, subject func(*Write) string) {
 		state.Fetch(w.ID, w.Body)
 	}
 	for i, w := range writes {
-		hash := state.NameHash(subject(w)) | 1
+		hash := schema.NameHash(subject(w)) | 1
 		at := hash >> 1
 		for firsts[at%(2*roundMax)].hash != 0 && firsts[at%(2*roundMax)].hash != hash {
 			at++

@@ -19,6 +19,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -135,7 +136,7 @@ func loadReturn(b *testing.B) *recordedReturn {
 				return r
 			} else if e.ID != "" { // the log lacks the id of a declined write
 				var req booking.Request
-				var res state.Result
+				var res schema.Result
 				stopAt(b, req.Decode(sent.Body))
 				stopAt(b, res.Decode(e.Result))
 				r.now = time.Unix(int64(res.At), 0)

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -79,7 +80,7 @@ func (r *slipping) Decide(reader state.Reader, w *bayou.Write) (string, int) {
 	case "garbled":
 		return result[:len(result)-1], work
 	case "unfit":
-		return (&state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.CloseWindow, Of: "nothing"}}}).Encode(), work
+		return (&schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.CloseWindow, Of: "nothing"}}}).Encode(), work
 	default:
 		return result, work
 	}
@@ -95,8 +96,8 @@ func TestAResultThatCannotBeAppliedBecomesARejection(t *testing.T) {
 	}
 	s.view.Look()
 	blocks := execute(t, bayou.NewDraft(s.Log, new(slipping), nil))
-	for i, want := range []state.Cause{state.CauseFaulty, state.CauseFaulty, state.CauseNone} {
-		var final state.Result
+	for i, want := range []schema.Cause{schema.CauseFaulty, schema.CauseFaulty, schema.CauseNone} {
+		var final schema.Result
 		_, tentative := s.view.Execution(i)
 		if e := blocks[0].Entries[i]; final.Decode(e.Result) != nil || final.Cause != want || tentative != undated(t, e.Result) {
 			t.Errorf("%s commits as %q and is shown as %q, want the cause %q", ids[i], e.Result, tentative, want)

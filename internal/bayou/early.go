@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file shows receipts in the view. A crew may be waiting for one, so it goes on top of the tentative
@@ -131,7 +131,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 	result, work, overtaken := toldFinal, v.count(workPerRepeat), r.lastEarly > next.Commit
 	if !o.ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) {
 		switch {
-		case (r.writes > 0 || overtaken) && state.OutcomeOf(next.Result) != state.Duplicate:
+		case (r.writes > 0 || overtaken) && schema.OutcomeOf(next.Result) != schema.Duplicate:
 			o.Undo(len(r.done))
 			r.lacking = true
 			return 0
@@ -180,7 +180,7 @@ func (r *replay) told(step int) string {
 
 // decidingStep returns the step whose result readers get for a receipt's write. A later copy's receipt leaves that to its execution.
 func (r *replay) decidingStep(s earlyStep) int {
-	if state.OutcomeOf(s.Result).Repeats() {
+	if schema.OutcomeOf(s.Result).Repeats() {
 		if first, ok := r.overlay.Lookup(s.ID); ok && first.Commit == 0 && r.done[first.Depth].Name == s.Name {
 			return first.Depth
 		}
@@ -222,7 +222,7 @@ func (v *View) Unshown(after uint64, prefix string, limit int) (found []*Receipt
 	}
 	end := min(rs.added, after+changesPassedMax)
 	for next = after; next < end && len(found) < limit && v.log.stopped == nil; next++ {
-		if r := rs.latest[next-first]; r.HasPrefix(prefix) && !v.IsFinal(r.Name) && !state.OutcomeOf(r.Result).Repeats() {
+		if r := rs.latest[next-first]; r.HasPrefix(prefix) && !v.IsFinal(r.Name) && !schema.OutcomeOf(r.Result).Repeats() {
 			found = append(found, r)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/changes"
 	"emberline/internal/long"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -32,18 +34,18 @@ type homecoming struct {
 
 type committedRow struct {
 	commit bayou.CSN
-	state.Row
+	schema.Row
 }
 
 const firstHour = 31_000_000
 
-var allTime = state.Filter{Window: state.Window{End: state.MinuteMax}}
+var allTime = state.Filter{Window: schema.Window{End: schema.MinuteMax}}
 
 func (h *homecoming) tender() string { return fmt.Sprint("T-", h.IntN(4)) }
 
-func (h *homecoming) window() state.Window {
-	start := state.Minute(firstHour + 60*h.IntN(12))
-	return state.Window{Start: start, End: start + state.Minute(60+60*h.IntN(3))}
+func (h *homecoming) window() schema.Window {
+	start := schema.Minute(firstHour + 60*h.IntN(12))
+	return schema.Window{Start: start, End: start + schema.Minute(60+60*h.IntN(3))}
 }
 
 // request mostly edits what is there, and half of its authors are crews.
@@ -53,13 +55,13 @@ func (h *homecoming) request(view state.Reader) booking.Request {
 		r.Needs[0].Else = []booking.Fallback{{Kind: "tender", WithinM: 100_000}}
 	}
 	if h.IntN(2) == 0 {
-		r.By = state.Author{Name: fmt.Sprint("crew", h.IntN(2)), Rights: state.Crew}
+		r.By = schema.Author{Name: fmt.Sprint("crew", h.IntN(2)), Rights: schema.Crew}
 	}
 	target := h.ids[h.IntN(len(h.ids))]
 	if row, ok := view.Row(target); ok && h.IntN(3) > 0 && row.Owner != dispatcher.Name {
-		r.By = state.Author{Name: row.Owner, Rights: state.Crew}
+		r.By = schema.Author{Name: row.Owner, Rights: schema.Crew}
 	}
-	resource := state.Resource{ID: h.tender(), Kind: "tender", At: state.PointAt(44+h.Float64()/9, -121), InService: h.IntN(6) > 0}
+	resource := schema.Resource{ID: h.tender(), Kind: "tender", At: geo.PointAt(44+h.Float64()/9, -121), InService: h.IntN(6) > 0}
 	switch h.IntN(20) {
 	case 0, 1, 2, 3:
 		r.Op, r.Booking = booking.Amend, target
@@ -76,11 +78,11 @@ func (h *homecoming) request(view state.Reader) booking.Request {
 	case 10:
 		r = booking.Request{Op: booking.OutOfService, By: dispatcher, Resource: resource, Window: h.window()}
 	case 11:
-		terms := state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{h.tender()}[:h.IntN(2)], Window: h.window(), Always: true}
+		terms := schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{h.tender()}[:h.IntN(2)], Window: h.window(), Always: true}
 		r = booking.Request{Op: booking.PutHold, By: dispatcher, Hold: &terms}
 	case 12:
 		if list := view.Changes(allTime, 0, state.Cursor{}, 1).Changes; len(list) > 0 {
-			r = booking.Request{Op: booking.Seen, By: state.Author{Name: list[0].Owner, Rights: state.Crew}, Marks: []changes.Mark{changes.MarkOf(&list[0], 0)}}
+			r = booking.Request{Op: booking.Seen, By: schema.Author{Name: list[0].Owner, Rights: schema.Crew}, Marks: []changes.Mark{changes.MarkOf(&list[0], 0)}}
 		}
 	}
 	return r
@@ -102,7 +104,7 @@ func newHomecoming(t *testing.T, seed uint64, factor, officeWrites int) *homecom
 		receipts: map[bayou.Stream][]bayou.Receipt{}, rows: map[string][]committedRow{},
 	}
 	for i := range 4 {
-		h.primary.accept(fmt.Sprint("put", i), booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: state.PointAt(44, -121), InService: true}}, noon)
+		h.primary.accept(fmt.Sprint("put", i), booking.Request{Op: booking.Put, By: dispatcher, Resource: schema.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: geo.PointAt(44, -121), InService: true}}, noon)
 	}
 	h.fleet = mustPropose(t, h.primary)
 	h.camp.commit(t, h.fleet)
@@ -213,12 +215,12 @@ func (h *homecoming) checkFinal() error {
 		if known, _ := view.Lookup(r.ID); known.Commit != uint64(r.Commit) {
 			return fmt.Errorf("%s has the commit %d", r.ID, known.Commit)
 		}
-		var result state.Result
+		var result schema.Result
 		_ = result.Decode(r.Result)
 		for _, e := range result.Effects {
-			if row := e.Row(r.ID, result.By); e.Kind == state.PutBooking {
+			if row := e.Row(r.ID, result.By); e.Kind == schema.PutBooking {
 				since[row.ID] = max(since[row.ID], r.Commit)
-				if now, _ := view.Row(row.ID); now.Status == state.StatusActive && row.Status != state.StatusActive && row.Status != state.StatusLost {
+				if now, _ := view.Row(row.ID); now.Status == schema.StatusActive && row.Status != schema.StatusActive && row.Status != schema.StatusLost {
 					return fmt.Errorf("%s is active, though %s has ended it", row.ID, r.ID)
 				}
 			}
@@ -227,7 +229,7 @@ func (h *homecoming) checkFinal() error {
 	for i := range h.camp.view.Len() {
 		var r booking.Request
 		if w, result := h.camp.view.Execution(i); r.Decode(w.Body) == nil && r.Op == booking.Cancel && r.By == dispatcher && !h.camp.view.IsFinal(w.Name) {
-			if state.OutcomeOf(result) == state.Applied && view.Standing(r.Booking).Active {
+			if schema.OutcomeOf(result) == schema.Applied && view.Standing(r.Booking).Active {
 				return fmt.Errorf("%s is active, though %s is shown to have cancelled it", r.Booking, w.ID)
 			}
 		}
@@ -319,7 +321,7 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 	var receipts []bayou.Receipt
 	for i := range backlog {
 		w := camp.Accept(fmt.Sprint("own:", i), cancel.Encode(), noon)
-		receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+		receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&schema.Result{Outcome: schema.Applied}).Encode()}})
 	}
 	work := func() {
 		for view.Look(); view.Busy(); {
@@ -357,7 +359,7 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 // Two replicas' backlogs get their results side by side, and an urgent write gets its own amid them.
 func TestOnlyReceiptsThatComeInAFloodWaitUntilSomebodyAsks(t *testing.T) {
 	const perMessage = 2000
-	cancel, applied := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}, (&state.Result{Outcome: state.Applied}).Encode()
+	cancel, applied := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}, (&schema.Result{Outcome: schema.Applied}).Encode()
 	for gap, floods := range map[time.Duration]bool{time.Second / 2: false, time.Second / 10: true} {
 		var now time.Duration
 		camp, neighbour := bayou.NewLog(new(booking.Rules), 2, nil, func() time.Duration { return now }), newSite(3, 1)
@@ -420,7 +422,7 @@ func TestAWriteThatIsAdmittedTakesNoReceiptOutOfTheView(t *testing.T) {
 		var receipts []bayou.Receipt
 		for i := range count {
 			w := camp.accept(fmt.Sprint("own:", i), cancel, noon)
-			receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+			receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&schema.Result{Outcome: schema.Applied}).Encode()}})
 		}
 		far := *peer.accept("far", cancel, noon)
 		far.Stamp = math.MaxUint64 - 1
@@ -443,7 +445,7 @@ func TestAWriteThatIsAdmittedTakesNoReceiptOutOfTheView(t *testing.T) {
 // The receipt of a second copy leaves its write tentative. Here it comes while a rebase is giving that write another result.
 func TestANewResultIsToldThoughItsCopyHasAReceiptThatSaysNothing(t *testing.T) {
 	primary, camp := newSite(1, 1), newSite(2, 100_000)
-	need := booking.Need{Resource: putT14.Resource.ID, Window: state.Window{Start: firstHour, End: firstHour + 60}}
+	need := booking.Need{Resource: putT14.Resource.ID, Window: schema.Window{Start: firstHour, End: firstHour + 60}}
 	book := camp.accept("book", booking.Request{Op: booking.Book, By: dispatcher, Needs: []booking.Need{need}}, noon)
 	for i := range 8 {
 		camp.accept(fmt.Sprint("more:", i), booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}, noon)
@@ -453,7 +455,7 @@ func TestANewResultIsToldThoughItsCopyHasAReceiptThatSaysNothing(t *testing.T) {
 	camp.commit(t, mustPropose(t, primary))
 	camp.view.Rebase()
 	camp.view.Work()
-	second := (&state.Result{Outcome: state.Duplicate}).Encode()
+	second := (&schema.Result{Outcome: schema.Duplicate}).Encode()
 	camp.TakeReceipts([]bayou.Receipt{{Commit: 90, Entry: bayou.Entry{Name: book.Name, ID: book.ID, Result: second}}})
 	var cursor bayou.Cursor
 	for camp.view.Rebasing() {

@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A hurried is a camp with a cancel and then an urgent book, which has not heard what the office has put in that book's slot.
@@ -46,7 +46,7 @@ func (h hurried) deliver(t *testing.T, writes ...*bayou.Write) bayou.Receipt {
 func TestADeclinedCopyLeavesItsIDToTheOrdinaryOne(t *testing.T) {
 	h := newHurried(t, "old")
 	declined := h.deliver(t, h.express)
-	if declined.ID != "" || state.OutcomeOf(declined.Result) != state.Declined || h.primary.Uncommitted() > 0 {
+	if declined.ID != "" || schema.OutcomeOf(declined.Result) != schema.Declined || h.primary.Uncommitted() > 0 {
 		t.Fatalf("the express copy commits as %+v", declined)
 	}
 	h.camp.TakeReceipts([]bayou.Receipt{declined})
@@ -64,7 +64,7 @@ func TestADeclinedCopyLeavesItsIDToTheOrdinaryOne(t *testing.T) {
 			t.Errorf("once that has committed, a retry finds %+v", w)
 		}
 	}
-	if r := h.deliver(t, h.cancel, h.ordinary); r.ID != "new" || state.OutcomeOf(r.Result) != state.Booked {
+	if r := h.deliver(t, h.cancel, h.ordinary); r.ID != "new" || schema.OutcomeOf(r.Result) != schema.Booked {
 		t.Errorf("the ordinary copy commits as %+v", r)
 	}
 }
@@ -73,7 +73,7 @@ func TestTheReceiptOfAnExpressCopyIsItsWritesResult(t *testing.T) {
 	h := newHurried(t, "rival:1") // which no waiting write can free
 	first := h.deliver(t, h.express)
 	h.camp.TakeReceipts([]bayou.Receipt{first, h.deliver(t, h.cancel), h.deliver(t, h.ordinary)})
-	if r, _ := h.camp.ReceiptOf("new"); r == nil || *r != first || state.OutcomeOf(r.Result) != state.Rejected {
+	if r, _ := h.camp.ReceiptOf("new"); r == nil || *r != first || schema.OutcomeOf(r.Result) != schema.Rejected {
 		t.Errorf("a waiting client is given %+v", r)
 	}
 	h.camp.view.Look()
@@ -89,7 +89,7 @@ func TestAnUrgentWriteOfAnEarlierReleaseIsNeverDeclined(t *testing.T) {
 	if err := old.Decode(h.express.Body); err != nil {
 		t.Fatal(err)
 	}
-	old.Accepted, old.AnswerOf = 0, state.Position{}
+	old.Accepted, old.AnswerOf = 0, schema.Position{}
 	if r := h.deliver(t, &bayou.Write{Name: h.express.Name, Stamp: h.express.Stamp, ID: "new", Body: old.Encode()}); r.ID != "new" {
 		t.Errorf("it commits as %+v", r)
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -32,7 +34,7 @@ type LaneRules interface {
 	// Subject returns the id of what a write is about. It is only a hint.
 	Subject(w *Write) string
 	// Moves returns the resource that a write means to put somewhere, or "". That too is only a hint.
-	Moves(w *Write) (resource string, to state.Point)
+	Moves(w *Write) (resource string, to geo.Point)
 }
 
 const (
@@ -113,7 +115,7 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	g.round.Begin(g.draft.tables, len(g.writes), func(i int) state.Intent {
 		w := g.writes[i]
 		resource, to := g.rules.Moves(w)
-		return state.Intent{Position: state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, ID: w.ID, Supposed: g.links[i].next != 0, Resource: resource, To: to}
+		return state.Intent{Position: schema.Position{Stream: uint64(w.Stream), Seq: w.Seq}, ID: w.ID, Supposed: g.links[i].next != 0, Resource: resource, To: to}
 	})
 	clear(g.done[:len(g.lots)])
 	g.work.Store(0)

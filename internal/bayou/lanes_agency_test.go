@@ -9,6 +9,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/long"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -22,10 +24,10 @@ func TestLanesGiveTheSerialResultsUnderLimitsIncidentsAndAttributes(t *testing.T
 		log := decideAll(t, memoryPast{}, new(counted), bayou.Lanes{}, batches)
 		sameLog(t, decideAll(t, memoryPast{}, new(counted), lanes, batches), log)
 		for _, e := range log {
-			var res state.Result
-			if stopAt(t, res.Decode(e.Result)); res.Cause == state.CauseMalformed {
+			var res schema.Result
+			if stopAt(t, res.Decode(e.Result)); res.Cause == schema.CauseMalformed {
 				t.Fatalf("seed %d: %s is malformed", seed, e.ID)
-			} else if res.Cause == state.CauseOverLimit {
+			} else if res.Cause == schema.CauseOverLimit {
 				overLimit++
 			}
 		}
@@ -37,20 +39,20 @@ func TestLanesGiveTheSerialResultsUnderLimitsIncidentsAndAttributes(t *testing.T
 
 func drawAgencyWrites(rng *rand.Rand, n int) (writes []*bayou.Write) {
 	const units = 12
-	place := func() state.Point { return state.PointAt(44+float64(rng.IntN(6))/10, -121) }
-	unit := func(i int) state.Resource { return state.Resource{ID: fmt.Sprint("T-", i), At: place()} }
+	place := func() geo.Point { return geo.PointAt(44+float64(rng.IntN(6))/10, -121) }
+	unit := func(i int) schema.Resource { return schema.Resource{ID: fmt.Sprint("T-", i), At: place()} }
 	put := func(i int) booking.Request {
 		r := booking.Request{Op: booking.Put, Resource: unit(i), Describes: rng.IntN(3) > 0}
 		r.Resource.Kind, r.Resource.InService = []string{"tender", "tender", "tender", "dozer"}[rng.IntN(4)], rng.IntN(10) > 0
 		if r.Resource.Tags = []string{"night"}[:rng.IntN(2)]; r.Describes {
-			r.Resource.Attributes = state.AttributesOf(map[string]string{"litres": fmt.Sprint(1000 * rng.IntN(4))})
+			r.Resource.Attributes = schema.AttributesOf(map[string]string{"litres": fmt.Sprint(1000 * rng.IntN(4))})
 		}
 		return r
 	}
 	needs := func() (needs []booking.Need) {
 		for range 1 + rng.IntN(5)/4 {
-			start := firstHour + state.Minute(60*rng.IntN(240))
-			need := booking.Need{Resource: unit(rng.IntN(units)).ID, Window: state.Window{Start: start, End: start + state.Minute(60+60*rng.IntN(4))}}
+			start := firstHour + schema.Minute(60*rng.IntN(240))
+			need := booking.Need{Resource: unit(rng.IntN(units)).ID, Window: schema.Window{Start: start, End: start + schema.Minute(60+60*rng.IntN(4))}}
 			if rng.IntN(3) > 0 {
 				need.Else = []booking.Fallback{{Kind: "tender", WithinM: 25_000, Where: []string{"", "attrs.litres >= 2000", `"night" in tags`}[rng.IntN(3)]}}
 			}
@@ -66,7 +68,7 @@ func drawAgencyWrites(rng *rand.Rand, n int) (writes []*bayou.Write) {
 		case i < units:
 			r = put(i)
 		case i == units || kind == 0:
-			r = booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "day", Kind: "tender", Most: state.Minute(180 + 60*rng.IntN(3)), Per: 1440}}
+			r = booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "day", Kind: "tender", Most: schema.Minute(180 + 60*rng.IntN(3)), Per: 1440}}
 		case kind == 1:
 			r = booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "night", Tag: "night", Most: 240, Per: 2880}, Removes: rng.IntN(3) == 0}
 		case kind < 4:
@@ -85,7 +87,7 @@ func drawAgencyWrites(rng *rand.Rand, n int) (writes []*bayou.Write) {
 				r.Divert = []string{recent}
 			}
 		}
-		r.By = state.Author{Name: "chief", Rights: state.Admin}
+		r.By = schema.Author{Name: "chief", Rights: schema.Admin}
 		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: id, Body: r.Encode()})
 	}
 	return writes

@@ -14,6 +14,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/long"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -83,7 +85,7 @@ func TestALaneFindsAUnitThatItOnceFoundTaken(t *testing.T) {
 		batches[len(batches)-1] = append(batches[len(batches)-1], &bayou.Write{Name: bayou.Name{Stream: 1, Seq: seq}, ID: id, Body: r.Encode()})
 	}
 	need := func(unit int, orAny bool) []booking.Need {
-		n := booking.Need{Resource: fmt.Sprint("T-", unit), Window: state.Window{Start: firstHour, End: firstHour + 480}}
+		n := booking.Need{Resource: fmt.Sprint("T-", unit), Window: schema.Window{Start: firstHour, End: firstHour + 480}}
 		if orAny {
 			n.Else = []booking.Fallback{{Kind: "tender", WithinM: 100_000}}
 		}
@@ -91,7 +93,7 @@ func TestALaneFindsAUnitThatItOnceFoundTaken(t *testing.T) {
 	}
 	batches = append(batches, nil)
 	for i := range units {
-		add(fmt.Sprint("put", i), booking.Request{Op: booking.Put, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: state.PointAt(44+float64(i)/1000, -121), InService: true}})
+		add(fmt.Sprint("put", i), booking.Request{Op: booking.Put, Resource: schema.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: geo.PointAt(44+float64(i)/1000, -121), InService: true}})
 	}
 	batches = append(batches, nil)
 	for i := range units {
@@ -103,7 +105,7 @@ func TestALaneFindsAUnitThatItOnceFoundTaken(t *testing.T) {
 	batches = append(batches, nil)
 	add("finds", booking.Request{Op: booking.Book, Needs: need(0, true)})
 	log := decideAll(t, memoryPast{}, new(counted), bayou.Lanes{Count: 1, Check: true}, batches)
-	if learns, finds := state.OutcomeOf(log[2*units].Result), state.OutcomeOf(log[len(log)-1].Result); learns != state.Rejected || finds != state.Booked {
+	if learns, finds := schema.OutcomeOf(log[2*units].Result), schema.OutcomeOf(log[len(log)-1].Result); learns != schema.Rejected || finds != schema.Booked {
 		t.Errorf("the search is %v while the fleet is full, and %v after a cancel", learns, finds)
 	}
 }
@@ -115,11 +117,11 @@ func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
 		r.By = dispatcher
 		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(len(writes) + 1)}, ID: id, Body: r.Encode()})
 	}
-	unit := func(id string, lat float64) state.Resource {
-		return state.Resource{ID: id, Kind: "tender", At: state.PointAt(lat, -121), InService: true}
+	unit := func(id string, lat float64) schema.Resource {
+		return schema.Resource{ID: id, Kind: "tender", At: geo.PointAt(lat, -121), InService: true}
 	}
-	book := func(id string, start state.Minute, orNear ...booking.Fallback) {
-		add(id, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "wanted", Window: state.Window{Start: start, End: start + 60}, Else: orNear}}})
+	book := func(id string, start schema.Minute, orNear ...booking.Fallback) {
+		add(id, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "wanted", Window: schema.Window{Start: start, End: start + 60}, Else: orNear}}})
 	}
 	add("p1", booking.Request{Op: booking.Put, Resource: unit("wanted", 42)})
 	add("p2", booking.Request{Op: booking.Put, Resource: unit("south", 40)})
@@ -135,7 +137,7 @@ func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
 	draft, past := memoryPast{}.draft(t, state.Shelving{}, rules, bayou.Lanes{Count: 1, Check: true})
 	past.decide(t, draft, batches, noon)
 	for _, e := range []bayou.Entry{past.entries[before+1], past.entries[before+3]} {
-		var res state.Result
+		var res schema.Result
 		if stopAt(t, res.Decode(e.Result)); len(res.Slots()) != 1 || res.Slots()[0].Resource != "north" {
 			t.Errorf("%s has got %v", e.ID, res.Slots())
 		}
@@ -157,11 +159,11 @@ func (c costly) Decide(r state.Reader, w *bayou.Write) (string, int) {
 // A service window spoils every later guess of its round, and lanes stop once they have done a block's work.
 // They must then guess again, and not leave the rest of the flood to the draft.
 func TestLanesGoOnAfterARoundThatEndsEarly(t *testing.T) {
-	requests := []booking.Request{{Op: booking.Put, Resource: state.Resource{ID: "T", Kind: "tender", InService: true}}}
-	for i := range state.Minute(1000) {
-		w := state.Window{Start: firstHour + i, End: firstHour + i + 1}
+	requests := []booking.Request{{Op: booking.Put, Resource: schema.Resource{ID: "T", Kind: "tender", InService: true}}}
+	for i := range schema.Minute(1000) {
+		w := schema.Window{Start: firstHour + i, End: firstHour + i + 1}
 		if requests = append(requests, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T", Window: w}}}); i == 300 {
-			requests = append(requests, booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T"}, Window: state.Window{Start: w.End, End: w.End + 60}})
+			requests = append(requests, booking.Request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T"}, Window: schema.Window{Start: w.End, End: w.End + 60}})
 		}
 	}
 	var writes []*bayou.Write
@@ -171,7 +173,7 @@ func TestLanesGoOnAfterARoundThatEndsEarly(t *testing.T) {
 	}
 	batches, rules := [][]*bayou.Write{writes[:1], writes[1:]}, new(counted)
 	log := decideAll(t, memoryPast{}, costly{rules}, onGoroutines(1), batches)
-	if sameLog(t, log, decideAll(t, memoryPast{}, new(counted), bayou.Lanes{}, batches)); state.OutcomeOf(log[310].Result) != state.Rejected {
+	if sameLog(t, log, decideAll(t, memoryPast{}, new(counted), bayou.Lanes{}, batches)); schema.OutcomeOf(log[310].Result) != schema.Rejected {
 		t.Error("the service window has had no effect")
 	} else if rules.decided > 1 {
 		t.Errorf("the draft has decided %d writes by itself", rules.decided)
@@ -217,8 +219,8 @@ func (p prying) Decide(r state.Reader, w *bayou.Write) (string, int) {
 		p.asked[method.Name]++
 	}
 	const tag = 250
-	said := fmt.Sprintf("%s: %x %.400s", method.Name, state.NameHash(string(text)), text)
-	return (&state.Result{Outcome: state.Rejected, Cause: state.CauseMalformed, By: "pry", Attributes: state.WithAttribute("", tag, said)}).Encode(), 1
+	said := fmt.Sprintf("%s: %x %.400s", method.Name, schema.NameHash(string(text)), text)
+	return (&schema.Result{Outcome: schema.Rejected, Cause: schema.CauseMalformed, By: "pry", Attributes: schema.WithAttribute("", tag, said)}).Encode(), 1
 }
 
 func (p prying) call(r state.Reader, method reflect.Method, rng *rand.Rand, about string) (answers []any) {
@@ -246,17 +248,17 @@ func (p prying) random(rng *rand.Rand, typ reflect.Type, about string) reflect.V
 	switch x := v.Addr().Interface().(type) {
 	case *string:
 		*x = []string{about, about, "", "crew0", dispatcher.Name, "tender", "Ridge", fmt.Sprint("E-", rng.IntN(3)), fmt.Sprint("T-", rng.IntN(4)), fmt.Sprint("T-", rng.IntN(4))}[rng.IntN(10)]
-	case *state.Window:
+	case *schema.Window:
 		*x = (&homecoming{Rand: rng}).window()
-		x.End += state.Minute(600 * rng.IntN(2))
+		x.End += schema.Minute(600 * rng.IntN(2))
 	case *state.Query:
 		*x = state.Query{Kind: "tender", Around: fmt.Sprint("T-", rng.IntN(4)), WithinM: 20_000, Window: (&homecoming{Rand: rng}).window()}
-	case **state.Row:
-		*x = &state.Row{ID: "other", Labels: state.Labels{Incident: "Ridge"}, Request: fmt.Sprint("E-", rng.IntN(3))}
-	case **state.Author:
+	case **schema.Row:
+		*x = &schema.Row{ID: "other", Labels: schema.Labels{Incident: "Ridge"}, Request: fmt.Sprint("E-", rng.IntN(3))}
+	case **schema.Author:
 		*x = &dispatcher
-	case *state.Table:
-		*x = state.Table(rng.IntN(2))
+	case *schema.Table:
+		*x = schema.Table(rng.IntN(2))
 	case *int:
 		*x = 1000
 	case *uint64:

@@ -12,6 +12,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/long"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -157,7 +159,7 @@ func plainly(t *testing.T, rules *booking.Rules, tables *state.Tables, commit ba
 
 // undated returns a result without what only a commit has: its time, and the commits of the answers in it.
 func undated(t *testing.T, result string) string {
-	var r state.Result
+	var r schema.Result
 	if err := r.Decode(result); err != nil {
 		t.Fatal(err)
 	}
@@ -225,15 +227,15 @@ func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 	}
 }
 
-var dispatcher = state.Author{Name: "dispatch", Rights: state.Dispatcher}
+var dispatcher = schema.Author{Name: "dispatch", Rights: schema.Dispatcher}
 
 // randomRequest fights over a few tenders and hours, so that order nearly always matters.
 func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	tender := func() string { return fmt.Sprint("T-", rng.IntN(8)) }
 	needs := make([]booking.Need, 1+rng.IntN(4)/3)
 	for i := range needs {
-		start := state.Minute(30_000_000 + 600*rng.IntN(12))
-		needs[i] = booking.Need{Resource: tender(), Window: state.Window{Start: start, End: start + state.Minute(300+rng.IntN(900))}}
+		start := schema.Minute(30_000_000 + 600*rng.IntN(12))
+		needs[i] = booking.Need{Resource: tender(), Window: schema.Window{Start: start, End: start + schema.Minute(300+rng.IntN(900))}}
 		for range rng.IntN(3) {
 			needs[i].Else = append(needs[i].Else, []booking.Fallback{
 				{Resource: tender()}, {Kind: "tender", WithinM: 20_000}, {Shift: 1200}, {Kind: "tender", WithinM: 9000, Shift: -600},
@@ -243,9 +245,9 @@ func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	target := fmt.Sprint("c:", rng.IntN(ids+3))
 	switch rng.IntN(8) {
 	case 0, 1:
-		at := state.PointAt(44+rng.Float64()/3, -121+rng.Float64()/3)
+		at := geo.PointAt(44+rng.Float64()/3, -121+rng.Float64()/3)
 		kind := []string{"tender", "tender", "tender", "dozer"}[rng.IntN(4)]
-		return booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
+		return booking.Request{Op: booking.Put, By: dispatcher, Resource: schema.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
 	case 2:
 		return booking.Request{Op: booking.Cancel, Booking: target}
 	case 3:
@@ -334,8 +336,8 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 
 var (
 	noon   = time.Unix(12, 0) // the time of these tests, which is before their slots, since time that is over can't be changed
-	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
-	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 600, End: 660}}}}
+	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: schema.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 600, End: 660}}}}
 )
 
 func mustPropose(t *testing.T, s *site) bayou.Block {

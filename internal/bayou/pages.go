@@ -6,7 +6,7 @@ import (
 	"strings"
 	"weak"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A long backlog is read only now and then, and mostly in order. So its older writes, their tentative results and
@@ -100,25 +100,25 @@ const (
 
 func (t *tail) packWrites(run []*held) {
 	var credentials []*Credentials
-	b, start := state.BeginText(t.buffer[:0])
+	b, start := schema.BeginText(t.buffer[:0])
 	for _, h := range run {
-		b = state.AppendText(b, h.young.ID)
+		b = schema.AppendText(b, h.young.ID)
 	}
-	b = state.EndText(b, start)
+	b = schema.EndText(b, start)
 	for _, h := range run {
 		w := h.young
-		if b = state.AppendText(binary.BigEndian.AppendUint64(b, uint64(w.Stamp)), w.Body); w.Proof == nil {
+		if b = schema.AppendText(binary.BigEndian.AppendUint64(b, uint64(w.Stamp)), w.Body); w.Proof == nil {
 			b = append(b, withoutProof)
 			continue
 		} else if w.EndsRun() {
-			b = state.AppendText(append(b, endsRun), string(w.Proof.Signature[:]))
+			b = schema.AppendText(append(b, endsRun), string(w.Proof.Signature[:]))
 		} else {
 			b = append(b, withinRun)
 		}
 		if !slices.Contains(credentials, w.Proof.Credentials) {
 			credentials = append(credentials, w.Proof.Credentials)
 		}
-		b = append(state.AppendText(b, string(w.Proof.Before[:])), byte(slices.Index(credentials, w.Proof.Credentials)))
+		b = append(schema.AppendText(b, string(w.Proof.Before[:])), byte(slices.Index(credentials, w.Proof.Credentials)))
 	}
 	first, count, read := run[0].Name, len(run), t.put(&t.scratch, b)
 	p := &writePage{page[Write]{unpack: func() []Write { return unpackWrites(read(), first, count, credentials) }}, first.Seq}
@@ -128,8 +128,8 @@ func (t *tail) packWrites(run []*held) {
 }
 
 func unpackWrites(data string, first Name, count int, credentials []*Credentials) []Write {
-	in, writes, proofs := state.ReadRow(data), make([]Write, count), make([]Proof, count)
-	ids := state.ReadRow(strings.Clone(in.Text())) // an overlay keeps some, and must not keep the rest with them
+	in, writes, proofs := schema.ReadRow(data), make([]Write, count), make([]Proof, count)
+	ids := schema.ReadRow(strings.Clone(in.Text())) // an overlay keeps some, and must not keep the rest with them
 	for i := range writes {
 		writes[i] = Write{Name: Name{first.Stream, first.Seq + uint64(i)}, ID: ids.Text(), Stamp: Stamp(in.BigEndian64()), Body: in.Text()}
 		kind, p := in.Byte(), &proofs[i]
@@ -166,11 +166,11 @@ func (l *resultList) pageOut(t *tail, fixed int) {
 	for n := t.pageLen(); n > 0 && l.paged()+n <= fixed; {
 		b := t.buffer[:0]
 		for _, result := range l.latest[:n] {
-			b = state.AppendText(b, result)
+			b = schema.AppendText(b, result)
 		}
 		read := t.put(&l.scratch, b)
 		l.pages = append(l.pages, &page[string]{unpack: func() []string {
-			in, results := state.ReadRow(read()), make([]string, n)
+			in, results := schema.ReadRow(read()), make([]string, n)
 			for i := range results {
 				results[i] = in.Text()
 			}
@@ -194,16 +194,16 @@ func (t *tail) packCommits(in *Scratch, first CSN, entries []Entry, late bool) {
 		e := &entries[i]
 		if h := t.find(e.Name); h != nil {
 			b = binary.AppendUvarint(binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(i)), uint64(e.Stream)), e.Seq)
-			b = state.AppendText(state.AppendText(b, e.ID), e.Result)
+			b = schema.AppendText(schema.AppendText(b, e.ID), e.Result)
 			h.commits, h.commitAt, count = p, uint16(count), count+1
-			if late && h.express && h.idSum == sumOf(e.ID) && !state.IsOld(e.Result) {
+			if late && h.express && h.idSum == sumOf(e.ID) && !schema.IsOld(e.Result) {
 				t.noteReceipt(h, &Receipt{first + CSN(i), Entry{Name: e.Name, ID: strings.Clone(e.ID), Result: strings.Clone(e.Result)}})
 			}
 		}
 	}
 	read := t.put(in, b)
 	p.unpack = func() []Receipt {
-		in, list := state.ReadRow(read()), make([]Receipt, count)
+		in, list := schema.ReadRow(read()), make([]Receipt, count)
 		for i := range list {
 			list[i] = Receipt{first + CSN(in.Uint64()), Entry{Name: Name{Stream(in.BigEndian64()), in.Uint64()}, ID: in.Text(), Result: in.Text()}}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // An absence is a camp that is cut off. It has a hold on A, which is dormant as far as it knows.
@@ -26,7 +26,7 @@ func newAbsence(t *testing.T, factor int) absence {
 		put.Resource.ID = id
 		a.primary.accept(id, put, noon)
 	}
-	terms := &state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"A"}, Window: state.Window{End: 1000}}
+	terms := &schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"A"}, Window: schema.Window{End: 1000}}
 	a.primary.accept("hold", booking.Request{Op: booking.PutHold, By: dispatcher, Hold: terms}, noon)
 	a.camp.commit(t, mustPropose(t, a.primary))
 	return a
@@ -54,7 +54,7 @@ func lateWrite(id string, minutes int, r booking.Request) []*bayou.Write {
 }
 
 func brief(t *testing.T, id, result string) string {
-	var r state.Result
+	var r schema.Result
 	if err := r.Decode(result); err != nil {
 		t.Fatal(err)
 	}
@@ -85,8 +85,8 @@ func (a absence) expectFinal(want string, writes ...*bayou.Write) {
 	a.t.Helper()
 	a.primary = newSite(1, 1)
 	a.primary.commit(a.t, a.camp.blocks[0])
-	by := state.Author{Name: "voter", Rights: state.Admin}
-	engage := booking.Request{Op: booking.SwitchHold, By: by, Hold: &state.HoldTerms{ID: "ridge"}, IfVersion: "hold", InForce: true}
+	by := schema.Author{Name: "voter", Rights: schema.Admin}
+	engage := booking.Request{Op: booking.SwitchHold, By: by, Hold: &schema.HoldTerms{ID: "ridge"}, IfVersion: "hold", InForce: true}
 	a.primary.receive(a.t, bayou.NewPeer(), lateWrite("engage", 0, engage), writes)
 	var got []string
 	for _, e := range mustPropose(a.t, a.primary).Entries[1:] {
@@ -121,7 +121,7 @@ func TestACampDoesNotShowItsCoveredBookingLostToAnotherSite(t *testing.T) {
 
 func TestACampDoesNotShowItsCoveredBookingLostToAnOutage(t *testing.T) {
 	a := newAbsence(t, 1)
-	outage := booking.Request{Op: booking.OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: state.Window{End: 1000}}
+	outage := booking.Request{Op: booking.OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: schema.Window{End: 1000}}
 	inside, late := a.blind("inside", wanting("camp", "A")), lateWrite("late", 1, outage)
 	a.camp.receive(t, bayou.NewPeer(), late)
 	a.camp.view.Look()
@@ -148,7 +148,7 @@ func TestReadersWaitWhileALongTailIsReplayedForACover(t *testing.T) {
 // The cancel ends the need for a presumption, and so a dormant hold keeps nobody out.
 func TestWhatACampPresumesDoesNotDependOnTheOrderOfArrival(t *testing.T) {
 	earlier := wanting("another camp", "A")
-	earlier.Needs[0].Window = state.Window{Start: 60, End: 120}
+	earlier.Needs[0].Window = schema.Window{Start: 60, End: 120}
 	cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "late"}
 	for first := range 3 {
 		a := newAbsence(t, 1)
@@ -166,8 +166,8 @@ func TestWhatACampPresumesDoesNotDependOnTheOrderOfArrival(t *testing.T) {
 
 // A write that went up just before the link broke has committed while the hold was dormant, unknown to the camp.
 func TestAPresumptionGivesNoCoverToASlotThatItHasTakenFromAWaitingWrite(t *testing.T) {
-	at := func(start state.Minute, r booking.Request) booking.Request {
-		r.Needs[0].Window = state.Window{Start: start, End: start + 10}
+	at := func(start schema.Minute, r booking.Request) booking.Request {
+		r.Needs[0].Window = schema.Window{Start: start, End: start + 10}
 		return r
 	}
 	a := newAbsence(t, 1)
@@ -179,7 +179,7 @@ func TestAPresumptionGivesNoCoverToASlotThatItHasTakenFromAWaitingWrite(t *testi
 	a.expectShown("sent booked A; sent-too booked A; inside booked A, covered")
 	a.camp.receive(t, bayou.NewPeer(), lateWrite("late", 1, wanting("another camp", "A")))
 	for i, id := range []string{"first", "second", "third"} {
-		a.blind(id, at(state.Minute(10*i), wanting("camp", "A")))
+		a.blind(id, at(schema.Minute(10*i), wanting("camp", "A")))
 	}
 	a.expectShown("sent rejected; sent-too rejected; late rejected; inside booked A, covered; first booked A; second booked A; third booked A, covered")
 }
@@ -191,7 +191,7 @@ func TestManyHoldsOfOneSiteStartTheReplayAgainOnce(t *testing.T) {
 		put := putT14
 		put.Resource.ID = fmt.Sprint("R", i)
 		a.primary.accept(put.Resource.ID, put, noon)
-		terms := &state.HoldTerms{ID: put.Resource.ID, Site: "camp", Resources: []string{put.Resource.ID}, Window: state.Window{End: 1000}}
+		terms := &schema.HoldTerms{ID: put.Resource.ID, Site: "camp", Resources: []string{put.Resource.ID}, Window: schema.Window{End: 1000}}
 		a.primary.accept(fmt.Sprint("hold:", i), booking.Request{Op: booking.PutHold, By: dispatcher, Hold: terms}, noon)
 	}
 	a.camp.commit(t, mustPropose(t, a.primary))
@@ -222,7 +222,7 @@ func TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery(t *testing.T) {
 		primary.accept(id, put, noon)
 	}
 	for i, id := range resources[:3] {
-		terms := &state.HoldTerms{ID: "hold-" + id, Site: camps[i%2], Resources: []string{id}, Window: state.Window{End: 1000}}
+		terms := &schema.HoldTerms{ID: "hold-" + id, Site: camps[i%2], Resources: []string{id}, Window: schema.Window{End: 1000}}
 		primary.accept(terms.ID, booking.Request{Op: booking.PutHold, By: dispatcher, Hold: terms}, noon)
 	}
 	block := mustPropose(t, primary)
@@ -244,7 +244,7 @@ func TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery(t *testing.T) {
 		for n := range 40 {
 			i, id := random.IntN(len(writers)), fmt.Sprint("w", n)
 			s, r := writers[i], wanting(camps[i%2], resources[random.IntN(4)], resources[random.IntN(4)])
-			r.Needs[0].Start = state.Minute(10 * random.IntN(5))
+			r.Needs[0].Start = schema.Minute(10 * random.IntN(5))
 			r.Needs[0].End, r.SkipHold = r.Needs[0].Start+10, random.IntN(2) == 0
 			if other := writers[random.IntN(len(writers))]; other != s && random.IntN(3) == 0 {
 				other.send(t, s, 1)

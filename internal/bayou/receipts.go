@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Receipt is an entry of the log that has come ahead of its turn. A site that is far behind gets
@@ -116,7 +116,7 @@ func (l *Log) writeOf(r *Receipt) *held {
 }
 
 func (t *tail) noteReceipt(h *held, r *Receipt) {
-	if h.express && !state.OutcomeOf(r.Result).Repeats() {
+	if h.express && !schema.OutcomeOf(r.Result).Repeats() {
 		if ordinary := t.byID[h.idSum]; ordinary != nil && t.rules.Hash(h.write().Body) == t.rules.Hash(ordinary.write().Body) {
 			ordinary.receipt = r
 			return
@@ -132,7 +132,7 @@ func (t *tail) noteReceipt(h *held, r *Receipt) {
 func (h *held) asReceipt() *Receipt {
 	if h.commits == nil {
 		return nil
-	} else if r := &h.commits.items()[h.commitAt]; !state.IsOld(r.Result) {
+	} else if r := &h.commits.items()[h.commitAt]; !schema.IsOld(r.Result) {
 		return r
 	}
 	return nil

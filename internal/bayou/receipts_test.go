@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -72,9 +73,9 @@ func TestTheReceiptOfASecondCancelEndsTheBooking(t *testing.T) {
 }
 
 func TestAnEarlierAmendDoesNotUndoTheReceiptOfALaterOne(t *testing.T) {
-	amend := func(start state.Minute, epoch uint64) booking.Request {
-		need := booking.Need{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}
-		return booking.Request{Op: booking.Amend, By: dispatcher, Booking: "a:1", Needs: []booking.Need{need}, Copy: booking.Copy{Accepted: 1, Lines: []state.Line{{ID: 7, Epoch: epoch}}}}
+	amend := func(start schema.Minute, epoch uint64) booking.Request {
+		need := booking.Need{Resource: "T-14", Window: schema.Window{Start: start, End: start + 60}}
+		return booking.Request{Op: booking.Amend, By: dispatcher, Booking: "a:1", Needs: []booking.Need{need}, Copy: booking.Copy{Accepted: 1, Lines: []schema.Line{{ID: 7, Epoch: epoch}}}}
 	}
 	primary, camp, laptop := newSite(1, 1), newSite(2, 1), newSite(3, 1)
 	primary.accept("put", putT14, noon)
@@ -118,24 +119,24 @@ func TestTheReceiptOfASecondCancelShowsHowTheBookingEnded(t *testing.T) {
 
 // A crew books at the office, and amends that in its cut-off camp, where the booking has not arrived. A dispatcher cancels it meanwhile.
 func TestAReceiptHidesNoChange(t *testing.T) {
-	crew := state.Author{Name: "e41", Rights: state.Crew}
+	crew := schema.Author{Name: "e41", Rights: schema.Crew}
 	primary, camp := newSite(1, 1), newSite(2, 100_000)
 	primary.accept("put", putT14, noon)
 	camp.commit(t, mustPropose(t, primary))
 	book := getT14
-	book.By, book.Shown = crew, booking.Shown{Known: true, Slots: []state.Slot{{Resource: "T-14", Window: book.Needs[0].Window}}}
+	book.By, book.Shown = crew, booking.Shown{Known: true, Slots: []schema.Slot{{Resource: "T-14", Window: book.Needs[0].Window}}}
 	primary.accept("e41:1", book, noon)
 	primary.accept("desk:1", booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "e41:1"}, noon)
 
 	first := camp.accept("first", putT14, noon)
-	later := []booking.Need{{Resource: "T-14", Window: state.Window{Start: 700, End: 760}}}
+	later := []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 700, End: 760}}}
 	camp.accept("e41:2", booking.Request{Op: booking.Amend, By: crew, Booking: "e41:1", Needs: later, Copy: booking.Copy{Shown: booking.Shown{Pending: true}}}, noon)
 	camp.finishReplay()
 	camp.commit(t, mustPropose(t, primary))
 	showReceipt(t, primary, camp, first)
 	camp.finishReplay()
-	got := camp.view.Tentative().Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
-	if len(got) != 1 || got[0].Kind != state.Cancelled {
+	got := camp.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	if len(got) != 1 || got[0].Kind != schema.Cancelled {
 		t.Errorf("the changes are %+v", got)
 	}
 }
@@ -143,8 +144,8 @@ func TestAReceiptHidesNoChange(t *testing.T) {
 // An archive frees a request without a change to the booking that had filled it.
 func TestNoReceiptGoesOnAViewThatLacksAnArchive(t *testing.T) {
 	primary, camp := newSite(1, 1), newSite(2, 100_000)
-	book := func(hour state.Minute) booking.Request {
-		need := booking.Need{Resource: "T-14", Window: state.Window{Start: firstHour + 60*hour, End: firstHour + 60*hour + 60}}
+	book := func(hour schema.Minute) booking.Request {
+		need := booking.Need{Resource: "T-14", Window: schema.Window{Start: firstHour + 60*hour, End: firstHour + 60*hour + 60}}
 		return booking.Request{Op: booking.Book, By: dispatcher, Number: "E-5", Needs: []booking.Need{need}}
 	}
 	primary.accept("put", putT14, noon)
@@ -152,7 +153,7 @@ func TestNoReceiptGoesOnAViewThatLacksAnArchive(t *testing.T) {
 	camp.commit(t, mustPropose(t, primary))
 	again := camp.accept("new", book(5), noon)
 	camp.finishReplay()
-	primary.accept("archive", booking.Request{Op: booking.Archive, Before: firstHour + 120, By: state.Author{Name: "ops", Rights: state.Admin}}, noon)
+	primary.accept("archive", booking.Request{Op: booking.Archive, Before: firstHour + 120, By: schema.Author{Name: "ops", Rights: schema.Admin}}, noon)
 	camp.commit(t, mustPropose(t, primary))
 	showReceipt(t, primary, camp, again)
 	if old, _ := camp.view.Tentative().Booking("old"); len(old.Slots) != 1 {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A write may take further ids than its own, one for each of its steps. They are found as its own is.
@@ -15,7 +15,7 @@ func (e *Entry) ResultOf(id string) string {
 	if e.ID == id {
 		return e.Result
 	}
-	for _, s := range state.StepsOf(e.Result) {
+	for _, s := range schema.StepsOf(e.Result) {
 		if s.ID == id {
 			return s.Result
 		}
@@ -26,13 +26,13 @@ func (e *Entry) ResultOf(id string) string {
 // workOfRepeat returns the cost of a write whose id is taken, given its result. Each step is settled all the same.
 func workOfRepeat(result string) int {
 	const workPerStep = 60
-	return workPerRepeat + workPerStep*len(state.StepsOf(result))
+	return workPerRepeat + workPerStep*len(schema.StepsOf(result))
 }
 
 // HasPrefix reports whether one of an entry's ids has a prefix. A declined copy has none.
 func (e *Entry) HasPrefix(prefix string) bool {
 	return e.ID != "" && strings.HasPrefix(e.ID, prefix) ||
-		slices.ContainsFunc(state.StepsOf(e.Result), func(s state.StepResult) bool { return strings.HasPrefix(s.ID, prefix) })
+		slices.ContainsFunc(schema.StepsOf(e.Result), func(s schema.StepResult) bool { return strings.HasPrefix(s.ID, prefix) })
 }
 
 func (t *tail) hasPrefix(w *Write, prefix string) bool {

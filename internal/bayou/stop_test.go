@@ -5,19 +5,19 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestALogStopsApplyingAtAResultThatItCannotApply(t *testing.T) {
-	result := func(outcome state.Outcome, e state.Effect) string {
-		return (&state.Result{Outcome: outcome, Effects: []state.Effect{e}}).Encode()
+	result := func(outcome schema.Outcome, e schema.Effect) string {
+		return (&schema.Result{Outcome: outcome, Effects: []schema.Effect{e}}).Encode()
 	}
 	put := func(id string) string {
-		return result(state.Applied, state.Effect{Kind: state.PutResource, Resource: state.Resource{ID: id, Kind: "tender", InService: true}})
+		return result(schema.Applied, schema.Effect{Kind: schema.PutResource, Resource: schema.Resource{ID: id, Kind: "tender", InService: true}})
 	}
-	booked := result(state.Booked, state.Effect{Kind: state.PutBooking, Status: state.StatusActive, Changed: true, Slots: []state.Slot{{Resource: "T-1", Window: state.Window{End: 60}}}})
-	empty := new(state.Result).Append(nil)
-	unknown := string(state.AppendText(append(empty[:len(empty)-1], 1, 200), "of a later release"))
+	booked := result(schema.Booked, schema.Effect{Kind: schema.PutBooking, Status: schema.StatusActive, Changed: true, Slots: []schema.Slot{{Resource: "T-1", Window: schema.Window{End: 60}}}})
+	empty := new(schema.Result).Append(nil)
+	unknown := string(schema.AppendText(append(empty[:len(empty)-1], 1, 200), "of a later release"))
 
 	for name, bad := range map[string]string{"an unknown effect": unknown, "a double booking": booked} {
 		l := NewLog(nil, 2, nil, func() time.Duration { return 0 }) // commits need no rules
@@ -35,7 +35,7 @@ func TestALogStopsApplyingAtAResultThatItCannotApply(t *testing.T) {
 		commit(put("T-1"), booked, bad, put("T-2"))
 		commit(put("T-3"))
 
-		if err := l.Stopped(); err == nil || errors.Is(err, state.ErrUnknownEffect) != (bad == unknown) {
+		if err := l.Stopped(); err == nil || errors.Is(err, schema.ErrUnknownEffect) != (bad == unknown) {
 			t.Errorf("%s: stopped by %v", name, err)
 		}
 		view := l.View()

@@ -11,13 +11,14 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/changes"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // priced are rules for bodies such as "camp 10ms", which name their site and their cost.
 type priced struct{}
 
-var noEffect = (&state.Result{Outcome: state.Rejected}).Encode()
+var noEffect = (&schema.Result{Outcome: schema.Rejected}).Encode()
 
 func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
 	cost, _ := time.ParseDuration(strings.Fields(w.Body)[1])
@@ -138,7 +139,7 @@ func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 func TestALaptopThatHasMovedKeepsItsOwnOrder(t *testing.T) {
 	p := newBusyPrimary(t)
 	by := func(name string, key byte) booking.Request {
-		author := state.Author{Name: name, Rights: state.Crew, Via: state.Credential{ID: state.KeyID{key}}}
+		author := schema.Author{Name: name, Rights: schema.Crew, Via: schema.Credential{ID: schema.KeyID{key}}}
 		return booking.Request{Op: booking.Cancel, By: author, Booking: name + ":1"}
 	}
 	p.send(3, "camp", "before", by("e41", 1))
@@ -223,7 +224,7 @@ func newBusyPrimary(t *testing.T, committed ...booking.Request) *pricedPrimary {
 // With the note "old" it is of an earlier release.
 func (p *pricedPrimary) send(s bayou.Stream, site, id string, r booking.Request) {
 	if r.Site = site; r.By.Name == "" || r.By == dispatcher {
-		r.By = state.Author{Name: site + "-desk", Rights: state.Dispatcher}
+		r.By = schema.Author{Name: site + "-desk", Rights: schema.Dispatcher}
 	}
 	if r.Note != "old" {
 		r.Accepted = 1
@@ -241,22 +242,22 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 		return request{Op: booking.Book, Needs: []booking.Need{{Resource: resource, Window: getT14.Needs[0].Window}}, Divert: divert}
 	}
 	var (
-		t15      = state.Resource{ID: "T-15", Kind: "tender", InService: true}
+		t15      = schema.Resource{ID: "T-15", Kind: "tender", InService: true}
 		putT15   = request{Op: booking.Put, Resource: t15}
-		moveT14  = request{Op: booking.Move, Resource: state.Resource{ID: "T-14"}}
-		down     = request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 9000}}
-		held     = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
-		released = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far"}}
+		moveT14  = request{Op: booking.Move, Resource: schema.Resource{ID: "T-14"}}
+		down     = request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T-14"}, Window: schema.Window{End: 9000}}
+		held     = request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
+		released = request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far"}}
 		amend    = request{Op: booking.Amend, Booking: "book", Needs: getT14.Needs}
 		cancel   = request{Op: booking.Cancel, Booking: "book"}
-		stranger = request{Op: booking.Cancel, Booking: "book", By: state.Author{Name: "h7", Rights: state.Crew}}
+		stranger = request{Op: booking.Cancel, Booking: "book", By: schema.Author{Name: "h7", Rights: schema.Crew}}
 		book     = []request{getT14}
 		release  = request{Op: booking.Release, Booking: "book", At: 600}
 		forH7    = request{Op: booking.Amend, Booking: "book", For: "h7"}
 		labels   = request{Op: booking.Amend, Booking: "book", Sets: booking.CrewPart, Crew: "H7"}
-		shown    = request{Op: booking.Book, By: stranger.By, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: []state.Slot{{Resource: "T-14", Window: getT14.Needs[0].Window}}}}}
+		shown    = request{Op: booking.Book, By: stranger.By, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: []schema.Slot{{Resource: "T-14", Window: getT14.Needs[0].Window}}}}}
 		revival  = request{Op: booking.Amend, By: stranger.By, Booking: "earlier", Needs: wanting("T-15").Needs, Keep: true}
-		givesUp  = request{Op: booking.Seen, By: stranger.By, Marks: []changes.Mark{{Booking: "earlier", Owner: state.NameHash("h7")}}}
+		givesUp  = request{Op: booking.Seen, By: stranger.By, Marks: []changes.Mark{{Booking: "earlier", Owner: schema.NameHash("h7")}}}
 	)
 	for name, c := range map[string]struct {
 		committed      []request
@@ -298,10 +299,10 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 func TestACrewHoldsUpNoSiteThatDoesNotNeedItsWrites(t *testing.T) {
 	type request = booking.Request
 	var (
-		crew    = state.Author{Name: "h7", Rights: state.Crew}
+		crew    = schema.Author{Name: "h7", Rights: schema.Crew}
 		window  = getT14.Needs[0].Window
-		down    = request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: window}
-		held    = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: window, Always: true}}
+		down    = request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T-14"}, Window: window}
+		held    = request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: window, Always: true}}
 		book    = request{Op: booking.Book, Needs: getT14.Needs}
 		ownBook = request{Op: booking.Book, Needs: getT14.Needs, By: crew}
 		cancel  = func(id string) request { return request{Op: booking.Cancel, Booking: id, By: crew} }
@@ -334,7 +335,7 @@ func TestACrewHoldsUpNoSiteThatDoesNotNeedItsWrites(t *testing.T) {
 
 // When the cancel is taken, nobody can tell yet that the booking will be the crew's.
 func TestAWriteWaitsForTheOwnersChangeOfABookingThatWasPutOffToo(t *testing.T) {
-	p, crew := newBusyPrimary(t), state.Author{Name: "h7", Rights: state.Crew}
+	p, crew := newBusyPrimary(t), schema.Author{Name: "h7", Rights: schema.Crew}
 	p.send(2, "camp", "book", booking.Request{Op: booking.Book, Needs: getT14.Needs, By: crew})
 	for i := range 10 {
 		p.send(2, "camp", fmt.Sprint("plan:6", i), booking.Request{Op: booking.Cancel, Booking: "nothing"})
@@ -352,14 +353,14 @@ func inSession(r booking.Request, waiting ...bayou.Name) booking.Request {
 }
 
 func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
-	p, crew := newBusyPrimary(t), state.Author{Name: "e41", Rights: state.Dispatcher}
+	p, crew := newBusyPrimary(t), schema.Author{Name: "e41", Rights: schema.Dispatcher}
 	roamed := inSession(booking.Request{Op: booking.Cancel, By: crew, Booking: "another"}, bayou.Name{Stream: 3, Seq: 1})
 	p.send(2, "camp", "book", getT14)
 	p.send(3, "ridge", "amend", booking.Request{Op: booking.Amend, By: crew, Booking: "book", Needs: getT14.Needs})
 	p.send(4, "ridge", "neighbour", booking.Request{Op: booking.Cancel, Booking: "other"})
 	p.send(2, "camp", "cancel", booking.Request{Op: booking.Cancel, Booking: "book"}) // so each site waits for the other
 	p.send(5, "office", "roamer", roamed)
-	p.send(6, "depot", "refused", booking.Request{Op: booking.Put, By: state.Author{Name: crew.Name, Rights: state.Crew}, Resource: putT14.Resource})
+	p.send(6, "depot", "refused", booking.Request{Op: booking.Put, By: schema.Author{Name: crew.Name, Rights: schema.Crew}, Resource: putT14.Resource})
 	p.commitAll()
 	p.expectInOrder([]string{"amend", "refused"})
 	p.expectInOrder([]string{"book", "amend", "cancel"})
@@ -369,7 +370,7 @@ func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
 
 // Dispatchers at several sites share a name, and one of them has a write that waits for a costly site's.
 func TestOnlyAWaitingWritesOwnSessionWaitsWithIt(t *testing.T) {
-	by, waits := state.Author{Name: "ops", Rights: state.Dispatcher}, []bayou.Name{{Stream: 3, Seq: 1}}
+	by, waits := schema.Author{Name: "ops", Rights: schema.Dispatcher}, []bayou.Name{{Stream: 3, Seq: 1}}
 	book := func(after []bayou.Name) booking.Request {
 		return inSession(booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true}}}, after...)
 	}

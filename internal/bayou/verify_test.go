@@ -8,11 +8,11 @@ import (
 	"time"
 	"unsafe"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestVerifyExcusesNoFork(t *testing.T) {
-	entries := []Entry{{Name: Name{Stream: 1, Seq: 1}, ID: "a:1", Result: (&state.Result{Outcome: state.Rejected}).Encode()}}
+	entries := []Entry{{Name: Name{Stream: 1, Seq: 1}, ID: "a:1", Result: (&schema.Result{Outcome: schema.Rejected}).Encode()}}
 	commit := func(b Block) error {
 		_, err := NewLog(nil, 2, nil, func() time.Duration { return 0 }).Commit(b) // commits need no rules
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -95,7 +96,7 @@ func TestARollbackLosesNoWriteThatTheViewHad(t *testing.T) {
 
 func TestAWriteIsRevealedOnceItFollowsItsReceipt(t *testing.T) {
 	camp, name := newPricedPrimary(t), bayou.Name{Stream: 2, Seq: 1}
-	view, duplicate := camp.View(), state.Result{Outcome: state.Duplicate}
+	view, duplicate := camp.View(), schema.Result{Outcome: schema.Duplicate}
 	conceals := func() bool {
 		view.Look()
 		view.CatchUp()

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -14,7 +15,7 @@ import (
 type revokeOp struct{}
 
 func (revokeOp) append(b []byte, r *Request) []byte {
-	return state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
+	return schema.AppendText(schema.AppendRevocation(b, &r.Revocation), r.Note)
 }
 
 func (revokeOp) read(in reader, r *Request) bool {
@@ -27,19 +28,19 @@ func (revokeOp) check(r *Request) *FieldError {
 	return first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
 }
 
-func (revokeOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.AddRevocation && e.Revocation == r.Revocation && e.Note == r.Note
+func (revokeOp) couldGive(r *Request, e *schema.Effect) bool {
+	return e.Kind == schema.AddRevocation && e.Revocation == r.Revocation && e.Note == r.Note
 }
 
-func (revokeOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
-	e := res.Add(state.AddRevocation)
-	e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, state.Applied
+func (revokeOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *schema.Result) (work int) {
+	e := res.Add(schema.AddRevocation)
+	e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, schema.Applied
 	return 0
 }
 
 // RevokedBy returns what the write with this id revokes. It shares no memory with either.
-func RevokedBy(id string, r *Request) state.Revoked {
-	revoked := state.Revoked{Revocation: r.Revocation, ID: strings.Clone(id), By: strings.Clone(r.By.Name), Note: strings.Clone(r.Note)}
+func RevokedBy(id string, r *Request) schema.Revoked {
+	revoked := schema.Revoked{Revocation: r.Revocation, ID: strings.Clone(id), By: strings.Clone(r.By.Name), Note: strings.Clone(r.Note)}
 	revoked.Name = strings.Clone(revoked.Name)
 	return revoked
 }
@@ -60,16 +61,16 @@ func (upgradeOp) check(*Request) *FieldError {
 	return nil // any level may be asked for
 }
 
-func (upgradeOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.RaiseLevel && e.Level == r.Level
+func (upgradeOp) couldGive(r *Request, e *schema.Effect) bool {
+	return e.Kind == schema.RaiseLevel && e.Level == r.Level
 }
 
 // decide never goes beyond what the primary knows itself, whatever it is asked.
-func (upgradeOp) decide(rs *Rules, r state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
+func (upgradeOp) decide(rs *Rules, r state.Reader, _ *bayou.Write, req *Request, res *schema.Result) (work int) {
 	if req.Level > release.LevelMax {
-		res.Cause = state.CauseAboveLevel
-	} else if res.Outcome = state.Applied; req.Level > rs.Level(r) {
-		res.Add(state.RaiseLevel).Level = req.Level
+		res.Cause = schema.CauseAboveLevel
+	} else if res.Outcome = schema.Applied; req.Level > rs.Level(r) {
+		res.Add(schema.RaiseLevel).Level = req.Level
 	}
 	return 0
 }

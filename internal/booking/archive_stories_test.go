@@ -11,11 +11,12 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // closedHour is archived in these stories, and theHour is not.
-var closedHour = state.Window{Start: 1, End: 5}
+var closedHour = schema.Window{Start: 1, End: 5}
 
 // withBooks adds one or two copies of the book to a story's writes, and moves some of them all to closed time.
 func withBooks(rng *rand.Rand, g saga) []sagaWrite {
@@ -77,7 +78,7 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 		voter.push(left[0])
 		story, left = append(story, left[0].story), left[1:]
 		got, want := anasChanges(camp.view), anasChanges(voter.view)
-		if !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
+		if !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != schema.Archived) {
 			return append(story, fmt.Sprintf("\n  the camp lists %v\n  a voter lists %v", got, want))
 		}
 		if len(got) > 0 && rng.IntN(3) == 0 {
@@ -121,7 +122,7 @@ func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
 	s, rival := newTelling(t), during(closedHour, asking("", "A", "A"))
 	rival.By = dispatcher
 	s.write(t, "d:1", rival)
-	s.write(t, "a:1", during(state.Window{Start: closedHour.Start, End: theHour.End}, asking("", "AB", "A")))
+	s.write(t, "a:1", during(schema.Window{Start: closedHour.Start, End: theHour.End}, asking("", "AB", "A")))
 	equal(t, "who has A before the archive", anasChanges(s.Tables)[0].By, dispatcher.Name)
 	laptop := s.forgetful(10)
 	equal(t, "the camp's changes", anasChanges(laptop), anasChanges(s.Tables))
@@ -138,7 +139,7 @@ func TestAnAmendPassesOverAFallbackThatIsShiftedIntoArchivedTime(t *testing.T) {
 	f := newFire(t)
 	f.do("b:1", wants("A220-280").from(ben), "booked A220-280")
 	f.do("a:1", wants("B600-660"), "booked B600-660")
-	f.do("close", Request{Op: Archive, Before: 100, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+	f.do("close", Request{Op: Archive, Before: 100, By: schema.Author{Name: "root", Rights: schema.Admin}}, "applied")
 	earlier := wants("A100-280").of("a:1").with(func(r *Request) { r.Needs[0].Else = []Fallback{{Shift: -60}} })
 	f.do("a:2", earlier, "rejected held")
 	f.do("a:3", wants("AC40-280").of("a:1"), "booked C100-280") // a need that reaches back so far is only cut

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // forgetful archives the time before a minute, and returns the tables of a replica that starts from that base.
-func (s telling) forgetful(before state.Minute) *state.Tables {
-	s.write(s, "archive:1", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: before})
+func (s telling) forgetful(before schema.Minute) *state.Tables {
+	s.write(s, "archive:1", Request{Op: Archive, By: schema.Author{Name: "root", Rights: schema.Admin}, Before: before})
 	var rows []string
 	for _, row := range s.Detach().Condense() {
 		rows = append(rows, string(row))
@@ -24,23 +25,23 @@ func (s telling) forgetful(before state.Minute) *state.Tables {
 }
 
 // irrevocable is ana without a token. No revocation can list her edits again, so a base keeps nothing for those.
-var irrevocable = state.Author{Name: ana.Name, Rights: state.Crew}
+var irrevocable = schema.Author{Name: ana.Name, Rights: schema.Crew}
 
 func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s := newTelling(t)
 	for i := range 20_000 { // which crowds the filter
 		old := asking("", "C", "C")
-		old.Needs[0].Window = state.Window{Start: state.Minute(1000 + i), End: state.Minute(1001 + i)}
+		old.Needs[0].Window = schema.Window{Start: schema.Minute(1000 + i), End: schema.Minute(1001 + i)}
 		old.Shown.Slots[0].Window = old.Needs[0].Window
 		s.write(s, fmt.Sprint("old-", i), old)
 	}
 	open := func(booking, tender string) Request {
 		r := asking(booking, tender, "")
-		r.Needs[0].Window = state.Window{Start: 50_000, End: 50_060}
+		r.Needs[0].Window = schema.Window{Start: 50_000, End: 50_060}
 		return r
 	}
 	recorded := func(r Request) Request {
-		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}}
+		r.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}}
 		return r
 	}
 	for _, id := range []string{"gone", "gone:1"} {
@@ -54,14 +55,14 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s.write(s, "put-again", putAt("A", 46, -121))
 	view := s.forgetful(40_000).Overlay()
 	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
-		takesEffect := func(e state.Effect) bool { return isMain(e) }
-		var res state.Result
+		takesEffect := func(e schema.Effect) bool { return isMain(e) }
+		var res schema.Result
 		result, _ := s.rules.Decide(view, s.accept(id, r))
 		equal(t, id, []any{res.Decode(result), slices.ContainsFunc(res.Effects, takesEffect), MayRepeatArchived(view, id, res.Cause)}, []any{nil, false, true})
 	}
 	for _, id := range []string{"new", "gone:0", "gone:2"} {
 		result, _ := s.rules.Decide(view, s.accept(id, open("", "A")))
-		equal(t, id, state.OutcomeOf(result), state.Booked)
+		equal(t, id, schema.OutcomeOf(result), schema.Booked)
 	}
 }
 
@@ -74,16 +75,16 @@ func TestAChangeOfAForgottenBookingHasItsCrewAndItsTime(t *testing.T) {
 	s.write(s, "a:3", Request{Op: Cancel, By: ana, Booking: "a:2"})
 	laptop := s.forgetful(1000)
 	late := asking("a:2", "C", "C")
-	late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
+	late.Needs[0].Window = schema.Window{Start: 2000, End: 2060}
 	late.Shown.Slots[0].Window = late.Needs[0].Window
-	for id, r := range map[string]Request{"a:4": cancelling(state.Applied), "a:5": late} {
+	for id, r := range map[string]Request{"a:4": cancelling(schema.Applied), "a:5": late} {
 		w := s.accept(id, r)
 		result, _ := s.rules.Decide(s.Tables, w)
 		s.commits++
 		entry{w, result}.applyTo(s, s.Tables, s.commits)
 		entry{w, result}.applyTo(s, laptop, s.commits)
 	}
-	list := listOf(laptop, state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}, 0)
+	list := listOf(laptop, state.Filter{Window: schema.Window{Start: 1000, End: schema.MinuteMax}}, 0)
 	equal(t, "changes in open time", len(list), 1)
 	equal(t, "crew", list[0].Crew, "E41")
 }
@@ -92,11 +93,11 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, "a:2", asking("a:1", "B", "B"))
-	s.write(s, "a:3", cancelling(state.Rejected))
-	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(state.Applied))
+	s.write(s, "a:3", cancelling(schema.Rejected))
+	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(schema.Applied))
 	result, _ := s.rules.Decide(view, w)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Archived || len(changes[0].Mark.Slots) != 1 {
+	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != schema.Archived || len(changes[0].Mark.Slots) != 1 {
 		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
 	}
 }
@@ -107,14 +108,14 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 	s.write(s, "retried:1", asking("", "C", "C"))
 	laptop, retry := s.forgetful(1000), s.accept("retried:1", asking("", "C", "C"))
 	entry{retry, s.rules.Repeat(s.Tables, retry, true, nil)}.applyTo(s, laptop, s.commits+1) // the id is taken there, but by nobody
-	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Archived}, "retried:1": {state.Archived}, "to-come:1": nil} {
+	for booking, want := range map[string][]schema.ChangeKind{"a:1": {schema.Archived}, "retried:1": {schema.Archived}, "to-come:1": nil} {
 		late := asking(booking, "B", "B")
-		late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
+		late.Needs[0].Window = schema.Window{Start: 2000, End: 2060}
 		late.Shown.Slots[0].Window = late.Needs[0].Window
 		view, w := laptop.Overlay(), s.accept("a:2", late)
 		result, _ := s.rules.Decide(view, w)
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-		var kinds []state.ChangeKind
+		var kinds []schema.ChangeKind
 		for _, c := range listOf(view, state.Filter{Window: late.Needs[0].Window}, 0) {
 			kinds = append(kinds, c.Kind)
 		}
@@ -123,11 +124,11 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 }
 
 // tentatively executes a write in a view, and returns its result.
-func (s telling) tentatively(view *state.Overlay, id string, r Request) *state.Result {
+func (s telling) tentatively(view *state.Overlay, id string, r Request) *schema.Result {
 	w := s.accept(id, r)
 	result, _ := s.rules.Decide(view, w)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-	var res state.Result
+	var res schema.Result
 	must(s.T, res.Decode(result))
 	return &res
 }
@@ -138,7 +139,7 @@ func TestABaseKeepsACancelThatCameAhead(t *testing.T) {
 	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:3"})
 	s.write(s, "b:1", Request{Op: Cancel, By: crewNumber(2), Booking: "a:4"})
 	view := s.forgetful(10).Overlay()
-	for id, want := range map[string]state.Cause{"a:1": state.CauseCancelled, "a:3": state.CauseCancelled, "a:4": state.CauseNone} {
+	for id, want := range map[string]schema.Cause{"a:1": schema.CauseCancelled, "a:3": schema.CauseCancelled, "a:4": schema.CauseNone} {
 		equal(t, id, s.tentatively(view, id, asking("", "A", "A")).Cause, want)
 		view.Reset()
 	}
@@ -191,7 +192,7 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 	shifted := ofEngine41(during(nextWeek, asking("", "A", "A")))
 	shifted.Needs[0].Window, shifted.Needs[0].Else = theHour, []Fallback{{Shift: int32(nextWeek.Start - theHour.Start)}}
 	shifted.Shown.Slots[0].Choice = 1
-	mark := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: shifted.Shown.Slots}
+	mark := aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name), Slots: shifted.Shown.Slots}
 	for name, past := range pasts {
 		for id, late := range map[string]Request{
 			"amend": during(nextWeek, asking("a:1", "C", "C")), "pending": during(nextWeek, asking("a:1", "C", "pending")),
@@ -201,7 +202,7 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 			past(s)
 			laptop := s.forgetful(1000)
 			s.follow(laptop, id, late)
-			cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: state.Window{End: state.MinuteMax}}
+			cedar := state.Filter{Labels: schema.Labels{Crew: "E41", Incident: "Cedar"}, Window: schema.Window{End: schema.MinuteMax}}
 			want := listOf(s, cedar, 0)
 			for _, r := range []state.Reader{laptop, throughCheckpoint(t, laptop)} {
 				got := listOf(r, cedar, 0)
@@ -224,33 +225,33 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 
 func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 	s, seen := newTelling(t), Request{Op: Seen, By: ana}
-	for i := state.Minute(0); len(seen.Marks) == 0 || seen.Validate() == nil; i++ {
-		id, book := fmt.Sprint("a:", i), during(state.Window{Start: i, End: i + 1}, asking("", "A", "A"))
+	for i := schema.Minute(0); len(seen.Marks) == 0 || seen.Validate() == nil; i++ {
+		id, book := fmt.Sprint("a:", i), during(schema.Window{Start: i, End: i + 1}, asking("", "A", "A"))
 		book.Crew = strings.Repeat("c", LabelMax)
 		s.write(s, id, book)
-		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name), Slots: []state.Slot{{Resource: "B", Window: nextWeek}}})
+		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: schema.NameHash(ana.Name), Slots: []schema.Slot{{Resource: "B", Window: nextWeek}}})
 	}
 	seen.Marks = seen.Marks[:len(seen.Marks)-1]
 	laptop := s.forgetful(1000)
 	s.follow(laptop, "seen", seen)
-	crew := state.Filter{Labels: state.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
+	crew := state.Filter{Labels: schema.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
 	got, want := listOf(laptop, crew, 0), listOf(s, crew, 0)
 	equal(t, "changes", []int{len(got), len(want)}, []int{len(seen.Marks), len(seen.Marks)})
 	unrecalled := 0
 	for _, w := range want {
 		c := got[slices.IndexFunc(got, func(c listed) bool { return c.Mark.Booking == w.Mark.Booking })]
-		if c.Kind == state.Archived {
+		if c.Kind == schema.Archived {
 			w, unrecalled = asArchived(w), unrecalled+1
 		}
 		equal(t, "change", c, w)
 	}
 	equal(t, "some are recalled, and some not", 0 < unrecalled && unrecalled < len(want), true)
-	equal(t, "counted", throughCheckpoint(t, laptop).Changes(crew, 0, state.Cursor{}, 0).Counts[state.Archived], unrecalled)
+	equal(t, "counted", throughCheckpoint(t, laptop).Changes(crew, 0, state.Cursor{}, 0).Counts[schema.Archived], unrecalled)
 }
 
 // asArchived takes from a voter's change all that rests on its booking, which was never amended.
 func asArchived(c listed) listed {
-	c.Kind, c.Cause, c.By, c.Crew, c.Incident = state.Archived, state.CauseArchived, "", "", ""
+	c.Kind, c.Cause, c.By, c.Crew, c.Incident = schema.Archived, schema.CauseArchived, "", "", ""
 	c.Now, c.Mark.Slots, c.Mark.Forgotten = nil, nil, true
 	return c
 }
@@ -271,11 +272,11 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.write(s, "a:3", ofEngine41(during(nextWeek, asking("", "C", "rejected"))))
 		s.write(s, "b:2", ending("a:3", ana)) // or a base would keep it, as an unfilled request
 		view := s.forgetful(1000).Overlay()
-		s.tentatively(view, "a:0", cancelling(state.Applied)) // which takes the id for one that is yet to come
+		s.tentatively(view, "a:0", cancelling(schema.Applied)) // which takes the id for one that is yet to come
 		s.tentatively(view, c.id, c.Request)
-		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
+		for _, labels := range []schema.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
 			changes := listOf(view, state.Filter{Labels: labels, Window: nextWeek}, 0)
-			if !slices.ContainsFunc(changes, func(l listed) bool { return l.Booking == c.booking && l.Kind == state.Archived }) {
+			if !slices.ContainsFunc(changes, func(l listed) bool { return l.Booking == c.booking && l.Kind == schema.Archived }) {
 				t.Errorf("after %s, the changes of %+v are %+v", c.id, labels, changes)
 			}
 		}
@@ -307,11 +308,11 @@ func TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived(t *testing.T)
 	for _, view := range []*state.Overlay{camp, voter} {
 		s.tentatively(view, "a:2", amend)
 	}
-	for _, w := range []state.Window{nextWeek, {Start: 1000, End: 1001}} {
-		f := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: w}
+	for _, w := range []schema.Window{nextWeek, {Start: 1000, End: 1001}} {
+		f := state.Filter{Labels: schema.Labels{Crew: "E41"}, Window: w}
 		got := camp.Changes(f, 0, state.Cursor{}, 10)
 		equal(t, "changes", listOf(camp, f, 0), []listed{asArchived(listOf(voter, f, 0)[0])})
-		equal(t, "counts", got.Counts, [state.ChangeKinds]int{state.Archived: 1})
+		equal(t, "counts", got.Counts, [schema.ChangeKinds]int{schema.Archived: 1})
 	}
 	s.follow(laptop, "a:2", amend)
 	equal(t, "changes once it has committed", changesFrom(laptop, 0), changesFrom(s.Tables, 0))
@@ -321,7 +322,7 @@ func TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived(t *testing.T)
 func TestACampListsNoCommittedChangeUnderAnotherCrew(t *testing.T) {
 	s := ownedByAnother(t)
 	s.write(s, "a.x:2", during(nextWeek, asking("", "A", "A")))
-	laptop, crew := s.forgetful(1000), state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+	laptop, crew := s.forgetful(1000), state.Filter{Labels: schema.Labels{Crew: "E41"}, Window: nextWeek}
 	equal(t, "changes, and those of the crew", []int{len(changesFrom(laptop, 0)), len(listOf(laptop, crew, 0))}, []int{1, 0})
 }
 
@@ -365,30 +366,32 @@ func TestABaseKeepsThatAWriteWasTurnedAway(t *testing.T) {
 	view := s.forgetful(1000).Overlay()
 	equal(t, "its commit", view.TurnedAway("a.x:2", ana.Name), commit)
 	s.tentatively(view, "a.y:1", during(nextWeek, asking("a.x:2", "B", "B")))
-	crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+	crew := state.Filter{Labels: schema.Labels{Crew: "E41"}, Window: nextWeek}
 	equal(t, "the crew's changes after its amend", len(listOf(view, crew, 0)), 1)
 }
 
 // Where the filter is crowded, only its closed time shows that a book may have been forgotten.
 func TestARevocationDoesNotMakeAForgottenWriteARejectedOne(t *testing.T) {
 	s := newTelling(t)
-	book := func(i state.Minute) Request { return during(state.Window{Start: i, End: i + 1}, asking("", "A", "A")) }
-	for i := range state.Minute(9000) {
+	book := func(i schema.Minute) Request {
+		return during(schema.Window{Start: i, End: i + 1}, asking("", "A", "A"))
+	}
+	for i := range schema.Minute(9000) {
 		s.write(s, fmt.Sprint("uuid-", i), book(i))
 	}
-	s.write(s, "root:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+	s.write(s, "root:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Name: ana.Name, Before: 1 << 31}})
 	view := s.forgetful(9000).Overlay()
-	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{state.Maybe, state.CauseTokenRevoked})
+	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{state.Maybe, schema.CauseTokenRevoked})
 	equal(t, "taken for a retry", MayRepeatArchived(view, "uuid-7", s.tentatively(view, "uuid-7", book(7)).Cause), true)
 }
 
 // The crowded filter matches a booking that the camp has kept. A result from after the next archive recalls it as it is by then.
 func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	s := newTelling(t)
-	for i := range state.Minute(60_000) {
-		s.write(s, fmt.Sprint("uuid-", i), during(state.Window{Start: i, End: i + 1}, asking("", "C", "C")))
+	for i := range schema.Minute(60_000) {
+		s.write(s, fmt.Sprint("uuid-", i), during(schema.Window{Start: i, End: i + 1}, asking("", "C", "C")))
 	}
-	open := state.Window{Start: 70_000, End: 70_060}
+	open := schema.Window{Start: 70_000, End: 70_060}
 	divert := during(open, asking("", "A", "A"))
 	divert.By, divert.Divert = dispatcher, []string{"a:1"}
 	s.write(s, "a:1", during(open, asking("", "A", "A")))
@@ -400,10 +403,10 @@ func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	amend := during(open, asking("diverting", "B", "pending"))
 	amend.By = dispatcher
 	s.write(s, "d:1", amend)
-	s.write(s, "archive:2", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: 80_000})
+	s.write(s, "archive:2", Request{Op: Archive, By: schema.Author{Name: "root", Rights: schema.Admin}, Before: 80_000})
 	e, _ := s.commit(s, s.accept("a:2", during(open, asking("a:1", "B", "B"))))
 	equal(t, "shown", view.ApplyEarly(uint64(s.commits), uint64(e.Stream), e.Seq, e.ID, e.result), true)
-	theirs := state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: open}
+	theirs := state.Filter{Labels: schema.Labels{Owner: dispatcher.Name}, Window: open}
 	equal(t, "changes of the diverting booking", listOf(view, theirs, 0), []listed(nil))
 }
 
@@ -412,9 +415,9 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 	for name, copies := range map[string][2]Request{
 		"amend":         {asking("a:1", "B", "B"), asking("a:1", "B", "rejected")},
 		"pending amend": {asking("a:1", "B", "B"), asking("a:1", "B", "pending")},
-		"cancel":        {cancelling(state.Applied), cancelling(state.Rejected)},
+		"cancel":        {cancelling(schema.Applied), cancelling(schema.Rejected)},
 	} {
-		for _, by := range []state.Author{irrevocable, dispatcher} {
+		for _, by := range []schema.Author{irrevocable, dispatcher} {
 			s := newTelling(t)
 			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
 			copies[0].By, copies[1].By = by, by
@@ -469,7 +472,7 @@ func TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew(t *testin
 			} else {
 				s.tentatively(view, "a:1", other)
 			}
-			crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+			crew := state.Filter{Labels: schema.Labels{Crew: "E41"}, Window: nextWeek}
 			equal(t, fmt.Sprint("changes with the base ", view.Base()), len(listOf(view, crew, 0)), 1)
 		}
 	}
@@ -481,7 +484,7 @@ func TestABaseKeepsAChangeWithoutSlots(t *testing.T) {
 		"rejected": func(s telling) { s.write(s, "a:1", during(nextWeek, asking("", "X", "rejected"))) },
 		"cancelled": func(s telling) {
 			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
-			s.write(s, "a:2", cancelling(state.Applied))
+			s.write(s, "a:2", cancelling(schema.Applied))
 		},
 	} {
 		s := newTelling(t)
@@ -511,7 +514,7 @@ func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
-	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
+	for view, want := range map[*state.Overlay]schema.ChangeKind{camp: schema.Archived, voter: schema.Lost} {
 		s.tentatively(view, "a:2", Request{Op: Cancel, By: ana, Booking: "a:1"})
 		s.tentatively(view, "a:3", during(nextWeek, asking("a:2", "B", "pending")))
 		equal(t, "changes", view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
@@ -524,15 +527,15 @@ func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
 	s.dispatch("d:1", "", "A")
 	s.write(s, "a:2", asking("", "A", "pending"))
 	view := s.Overlay()
-	view.Apply(77, 1, "d:2", (&state.Result{Outcome: state.Rejected, By: dispatcher.Name, Effects: []state.Effect{
-		{Kind: state.PutNotice, Notice: state.Notice{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}).Encode())
+	view.Apply(77, 1, "d:2", (&schema.Result{Outcome: schema.Rejected, By: dispatcher.Name, Effects: []schema.Effect{
+		{Kind: schema.PutNotice, Notice: schema.Notice{Booking: "a:2", Kind: schema.Lost, Cause: schema.CauseArchived}}}}).Encode())
 	equal(t, "changes", anasChanges(view), anasChanges(s.Tables))
 }
 
 // In both stories a voter doubts what ana knows, by the order of writes that the camp has forgotten.
 func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 	compare := func(t *testing.T, camp, voter *state.Overlay) {
-		if got, want := anasChanges(camp), anasChanges(voter); !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
+		if got, want := anasChanges(camp), anasChanges(voter); !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != schema.Archived) {
 			t.Errorf("the camp lists %+v, and a voter %+v", got, want)
 		}
 	}
@@ -560,7 +563,7 @@ func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 		laptop := s.forgetful(10)
 		s.follow(laptop, "a:2", asking("a:1", "X", "rejected"))
 		camp, voter, w := laptop.Overlay(), s.Overlay(), s.accept("a:2", asking("a:1", "X", "X"))
-		mark := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}
+		mark := aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name)}
 		for _, view := range []*state.Overlay{camp, voter} {
 			view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
 			s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []aMark{mark}})
@@ -584,29 +587,29 @@ func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
 	w = s.accept("a:1", second)
 	for name, view := range map[string]*state.Overlay{"a voter": s.Overlay(), "the camp": laptop.Overlay()} {
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
-		list := view.Changes(state.Filter{Labels: state.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
+		list := view.Changes(state.Filter{Labels: schema.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
 		equal(t, "that crew's changes at "+name, len(list.Changes), 1)
 	}
 }
 
 func TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge(t *testing.T) {
 	s, seen := newTelling(t), Request{Op: Seen, By: ana}
-	minute := func(m int) state.Window { return state.Window{Start: state.Minute(m), End: state.Minute(m + 1)} }
+	minute := func(m int) schema.Window { return schema.Window{Start: schema.Minute(m), End: schema.Minute(m + 1)} }
 	for i := 0; len(seen.Marks) == 0 || seen.Validate() == nil; i++ {
 		id, book := fmt.Sprint("a:", i), during(minute(100_000+i), asking("", "A", "pending"))
 		book.Crew, book.Incident = "c", "i"
 		s.write(s, id, book)
-		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name), Replaces: changes.Scope{Through: 1 << 20}})
+		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: schema.NameHash(ana.Name), Replaces: changes.Scope{Through: 1 << 20}})
 	}
 	seen.Marks = seen.Marks[:len(seen.Marks)-1]
 	laptop := s.forgetful(800_000)
 	for i, m := range seen.Marks {
 		s.follow(laptop, fmt.Sprint("b:", i), during(minute(900_000+i), asking(m.Booking, "B", "B")))
 	}
-	var res state.Result
+	var res schema.Result
 	result, _ := s.rules.Decide(laptop.Overlay(), s.accept("seen", seen))
 	equal(t, "error", res.Decode(result), nil)
-	equal(t, "outcome", res.Outcome, state.Applied)
+	equal(t, "outcome", res.Outcome, schema.Applied)
 }
 
 // Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
@@ -615,7 +618,7 @@ func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 	s.write(s, "a:3", Request{Op: Cancel, By: ana, Booking: "a:1"})
 	s.write(s, "a:1", during(nextWeek, asking("", "A", "rejected")))
 	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
-	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
+	for view, want := range map[*state.Overlay]schema.ChangeKind{camp: schema.Archived, voter: schema.Lost} {
 		v, book := sagaView{telling: s, view: view}, during(nextWeek, asking("", "A", "A"))
 		v.push(sagaWrite{Write: s.accept("a:1", book)})
 		v.push(sagaWrite{Write: s.accept("a:2", asking("a:1", "B", "B"))})
@@ -677,7 +680,7 @@ func TestARevocationAfterAnArchiveListsOpenTimeAtACampToo(t *testing.T) {
 		"a cancel that has come ahead of the book": {func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:1", wants("A2000-2060"), "booked A2000-2060")
-			f.late("thief:1", cancelOf("a:1").from(thief).with(func(r *Request) { r.Replaces.Named = []state.Position{positionOf(camp.waiting[0].Name)} }))
+			f.late("thief:1", cancelOf("a:1").from(thief).with(func(r *Request) { r.Replaces.Named = []schema.Position{positionOf(camp.waiting[0].Name)} }))
 			camp.returns("rejected cancelled")
 		}, 1},
 		"a cancel of archived time": {func(f *fire) {
@@ -690,9 +693,9 @@ func TestARevocationAfterAnArchiveListsOpenTimeAtACampToo(t *testing.T) {
 			story.hide(f)
 			f.tells(ana)
 			camp := f.forgetful(1000)
-			w := f.accept("revoke:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+			w := f.accept("revoke:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Token: stolenToken.ID}})
 			result, _ := f.rules.Decide(f.Tables, w)
-			open := state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}
+			open := state.Filter{Window: schema.Window{Start: 1000, End: schema.MinuteMax}}
 			for _, s := range []*state.Tables{f.Tables, camp} {
 				entry{w, result}.applyTo(t, s, f.commits+1)
 				equal(t, "the changes in open time", len(listOf(s, open, 0)), story.open)
@@ -706,7 +709,7 @@ func TestARevocationAfterAnArchiveListsOpenTimeAtACampToo(t *testing.T) {
 func TestACampListsAPendingEditWithoutATimeAsLongAsAVoterDoes(t *testing.T) {
 	relabel := Request{Op: Amend, By: ana, Booking: "a:1", Sets: NotePart, Note: "east flank"}
 	relabel.Shown.Pending = true
-	edits := []Request{relabel, asking("a:1", "B", "pending"), asking("a:1", "B", "rejected"), asking("a:1", "B", "B"), cancelling(state.Applied), {Op: Seen, By: ana}}
+	edits := []Request{relabel, asking("a:1", "B", "pending"), asking("a:1", "B", "rejected"), asking("a:1", "B", "B"), cancelling(schema.Applied), {Op: Seen, By: ana}}
 	listed := 0
 	for story := range 2 * len(edits) * len(edits) * len(edits) {
 		s := newTelling(t)
@@ -739,7 +742,7 @@ func TestACampListsAPendingEditWithoutATimeAsLongAsAVoterDoes(t *testing.T) {
 
 // A view takes any waiting write under a committed id for a duplicate, and a camp that has forgotten the id sees the conflict.
 func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
-	id := "b" + state.OwnerMark + ben.Name + ":1"
+	id := "b" + schema.OwnerMark + ben.Name + ":1"
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, id, asking("", "C", "C").from(ben))
@@ -752,11 +755,11 @@ func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) 
 }
 
 func TestACancelUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
-	id := "b" + state.OwnerMark + ben.Name + ":1"
+	id := "b" + schema.OwnerMark + ben.Name + ":1"
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "X", "rejected"))
 	s.write(s, id, asking("", "C", "C").from(ben))
-	w, listed := s.accept(id, cancelling(state.Applied)), map[bool]int{}
+	w, listed := s.accept(id, cancelling(schema.Applied)), map[bool]int{}
 	for _, same := range []bool{true, false} {
 		view := s.Overlay()
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, same, nil))
@@ -777,7 +780,7 @@ func TestACampAppliesAConflictOfSeveralRowsUnderAForgottenID(t *testing.T) {
 	}
 	laptop, w := s.forgetful(1000), s.accept("a:3", seen)
 	e := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
-	equal(t, "marks, and the outcome", []any{len(seen.Marks), state.OutcomeOf(e.result)}, []any{2, state.Conflict})
+	equal(t, "marks, and the outcome", []any{len(seen.Marks), schema.OutcomeOf(e.result)}, []any{2, schema.Conflict})
 	e.applyTo(s, s.Tables, s.commits+1)
 	e.applyTo(s, laptop, s.commits+1)
 	equal(t, "sum", laptop.Sum(), s.Sum())

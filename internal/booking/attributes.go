@@ -11,7 +11,7 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file has the form of a resource's attributes, and how a condition reads them.
@@ -41,7 +41,7 @@ func NumberIn(value string) (n float64, ok bool) {
 	return n, err == nil && decimal.MatchString(value)
 }
 
-func checkAttributes(a state.Attributes) *FieldError {
+func checkAttributes(a schema.Attributes) *FieldError {
 	count := 0
 	for name, value := range a.All() {
 		if !attributeName.MatchString(name) || len(name) > AttributeNameMax {

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A plainBacklog answers each question by reading all its waiting writes.
@@ -101,13 +101,13 @@ func backlogName(rng *rand.Rand, among int) string {
 }
 
 func randomWaitingBody(rng *rand.Rand, names int) string {
-	name, needs := func() string { return backlogName(rng, names) }, []Need{{Resource: "T-14", Window: state.Window{End: 60}}}
+	name, needs := func() string { return backlogName(rng, names) }, []Need{{Resource: "T-14", Window: schema.Window{End: 60}}}
 	r := []Request{
 		{Op: Book, Needs: needs}, {Op: Book, Needs: needs}, {Op: Book, Needs: needs, Divert: []string{name(), name()}},
 		{Op: Amend, Booking: name(), Needs: needs}, {Op: Cancel, Booking: name()}, {Op: Cancel, Booking: name()},
-		{Op: Put, Resource: state.Resource{ID: name(), Kind: "tender"}}, {Op: PutHold, Hold: &state.HoldTerms{ID: name()}}, {Op: Seen},
+		{Op: Put, Resource: schema.Resource{ID: name(), Kind: "tender"}}, {Op: PutHold, Hold: &schema.HoldTerms{ID: name()}}, {Op: Seen},
 	}[rng.IntN(9)]
-	r.By = state.Author{Name: name(), Rights: []state.Rights{state.Crew, state.Dispatcher}[rng.IntN(2)]}
+	r.By = schema.Author{Name: name(), Rights: []schema.Rights{schema.Crew, schema.Dispatcher}[rng.IntN(2)]}
 	body := r.Encode()
 	if rng.IntN(20) == 0 {
 		return body[:rng.IntN(len(body))]
@@ -155,7 +155,7 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 		p := newPlainBacklog()
 		for i := range 30_000 {
 			r := Request{Op: Cancel, Booking: fmt.Sprint("old:", i)}
-			r.By = state.Author{Name: fmt.Sprint("crew", i%crews), Rights: state.Crew}
+			r.By = schema.Author{Name: fmt.Sprint("crew", i%crews), Rights: schema.Crew}
 			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
 		}
 		b := Backlog{Writes: p, Index: new(BacklogIndex)}
@@ -175,7 +175,7 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 // A thief can give all that its write names the same sum.
 func TestAWriteWithManyKeysThatFitIsReadOnce(t *testing.T) {
 	p := newPlainBacklog()
-	r := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{End: 60}}}, Note: backlogNames[0]}
+	r := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: schema.Window{End: 60}}}, Note: backlogNames[0]}
 	r.Divert = slices.Repeat(backlogNames[1:], DivertMax)
 	p.add(1, backlogNames[1], r.Encode())
 	p.add(2, backlogNames[1], r.Encode())

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -22,7 +23,7 @@ func BenchmarkLists(b *testing.B) {
 		if i < 1000 {
 			id = fmt.Sprint("tablet-", 7+595*(i%4), ":", 1+i/4) // these are all laptop-7's
 		}
-		if p.write(b, fmt.Sprint("desk:", i), Request{Op: Amend, Booking: id, Needs: s.needs(), By: dispatcher}).Outcome == state.Booked {
+		if p.write(b, fmt.Sprint("desk:", i), Request{Op: Amend, Booking: id, Needs: s.needs(), By: dispatcher}).Outcome == schema.Booked {
 			moved++
 		}
 	}
@@ -32,17 +33,17 @@ func BenchmarkLists(b *testing.B) {
 		r.InService = false
 		p.write(b, "out:"+r.ID, Request{Op: Put, Resource: r, By: dispatcher})
 	}
-	all, midseason := state.Window{End: state.MinuteMax}, state.Minute(seasonStart+15*seasonQuarters/2)
+	all, midseason := schema.Window{End: schema.MinuteMax}, schema.Minute(seasonStart+15*seasonQuarters/2)
 	for _, c := range []struct {
 		name string
 		state.Filter
 	}{
 		{"everybody", state.Filter{Window: all}},
-		{"everybody from midseason", state.Filter{Window: state.Window{Start: midseason, End: state.MinuteMax}}},
-		{"owner", state.Filter{Labels: state.Labels{Owner: "laptop-7"}, Window: all}},
-		{"crew", state.Filter{Labels: state.Labels{Crew: "Engine 7-3"}, Window: all}},
-		{"incident", state.Filter{Labels: state.Labels{Incident: "Ridge 7-3"}, Window: all}},
-		{"nobody", state.Filter{Labels: state.Labels{Crew: "Engine 0"}, Window: all}},
+		{"everybody from midseason", state.Filter{Window: schema.Window{Start: midseason, End: schema.MinuteMax}}},
+		{"owner", state.Filter{Labels: schema.Labels{Owner: "laptop-7"}, Window: all}},
+		{"crew", state.Filter{Labels: schema.Labels{Crew: "Engine 7-3"}, Window: all}},
+		{"incident", state.Filter{Labels: schema.Labels{Incident: "Ridge 7-3"}, Window: all}},
+		{"nobody", state.Filter{Labels: schema.Labels{Crew: "Engine 0"}, Window: all}},
 	} {
 		b.Run("bookings/"+c.name, func(b *testing.B) {
 			for b.Loop() {
@@ -55,8 +56,8 @@ func BenchmarkLists(b *testing.B) {
 				for b.Loop() {
 					list = p.Changes(c.Filter, midseason, state.Cursor{}, limit)
 				}
-				b.ReportMetric(float64(list.Counts[state.Amended]), "amended")
-				b.ReportMetric(float64(list.Counts[state.OutOfService]), "stranded")
+				b.ReportMetric(float64(list.Counts[schema.Amended]), "amended")
+				b.ReportMetric(float64(list.Counts[schema.OutOfService]), "stranded")
 				b.ReportMetric(grown, "heap-MB")
 			})
 		}
@@ -69,19 +70,19 @@ func BenchmarkLists(b *testing.B) {
 func BenchmarkGrowingRecord(b *testing.B) {
 	p, n := wideFleet(b, mixedTags), 0
 	idOf := func(n int) string { return fmt.Sprint("tablet-", n%500, ":", n/500) }
-	startOf := func(n int) state.Minute { return state.Minute(1000 + 120*(n/4900)) }
+	startOf := func(n int) schema.Minute { return schema.Minute(1000 + 120*(n/4900)) }
 	write := func(id string, r Request) { p.commit(b, p.accept(id, r.from(ana))) }
 	for _, size := range []int{2_000_000, 20_000_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			for ; n < size; n++ {
-				need := Need{Resource: fmt.Sprint("T-", n%4900), Window: state.Window{Start: startOf(n), End: startOf(n) + 120}}
+				need := Need{Resource: fmt.Sprint("T-", n%4900), Window: schema.Window{Start: startOf(n), End: startOf(n) + 120}}
 				book := Request{Op: Book, Needs: []Need{need}, Incident: fmt.Sprint("Fire ", n%200)}
 				if write(idOf(n), book); n%10 == 0 {
 					refused := fmt.Sprint("late:", n/10)
 					if write(refused, book); n < 200_000 && n%20 == 0 {
 						write(fmt.Sprint("desk:", n/10), cancelOf(refused))
 					} else if n < 200_000 {
-						book.Number, book.Needs[0] = refused, Need{Resource: "T-4999", Window: state.Window{Start: state.Minute(1000 + n), End: state.Minute(1001 + n)}}
+						book.Number, book.Needs[0] = refused, Need{Resource: "T-4999", Window: schema.Window{Start: schema.Minute(1000 + n), End: schema.Minute(1001 + n)}}
 						write(fmt.Sprint("desk:", n/10), book)
 					}
 				} else if earlier := n - n*7919%min(n, 200_000); n%3 == 0 {
@@ -95,7 +96,7 @@ func BenchmarkGrowingRecord(b *testing.B) {
 				longest = max(longest, time.Since(slice))
 			}
 			indexing := time.Since(began)
-			for name, f := range map[string]state.Labels{"unfilled": {}, "unfilled of an incident": {Incident: "fire 10"}, "unfilled of nobody": {Owner: "nobody"}} {
+			for name, f := range map[string]schema.Labels{"unfilled": {}, "unfilled of an incident": {Incident: "fire 10"}, "unfilled of nobody": {Owner: "nobody"}} {
 				b.Run(name, func(b *testing.B) {
 					for b.Loop() {
 						p.Unfilled(state.UnfilledFilter{Labels: f}, 1, state.Cursor{}, 1000)

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -24,7 +26,7 @@ const (
 // that leaves 2 million live bookings, and a tail of the full mix to run on top of it.
 type season struct {
 	*rand.Rand
-	fleet    []state.Resource
+	fleet    []schema.Resource
 	hot      *rand.Zipf
 	counters [2400]int
 	booked   []string
@@ -52,9 +54,9 @@ func theSeason(b *testing.B) *season {
 	}
 	for i := range seasonFleet {
 		fire := fires[s.IntN(1+s.IntN(len(fires)))]
-		at := state.PointAt(fire[0]+0.1*s.NormFloat64(), fire[1]+0.14*s.NormFloat64())
+		at := geo.PointAt(fire[0]+0.1*s.NormFloat64(), fire[1]+0.14*s.NormFloat64())
 		kind := oneOf(s.Rand, "aircraft", "tender", "tender", "tender", "tender")
-		s.fleet = append(s.fleet, state.Resource{ID: fmt.Sprint("T-", i), Kind: kind, At: at, Tags: []string{"type1"}, InService: true})
+		s.fleet = append(s.fleet, schema.Resource{ID: fmt.Sprint("T-", i), Kind: kind, At: at, Tags: []string{"type1"}, InService: true})
 		commit(Request{Op: Put, By: dispatcher, Resource: s.fleet[i]})
 	}
 	for len(s.booked) < seasonBookings {
@@ -94,10 +96,10 @@ func (s *season) needs() []Need {
 	}
 	for i := range needs {
 		r := s.fleet[s.hot.Uint64()]
-		start := state.Minute(seasonStart + 15*s.IntN(seasonQuarters))
+		start := schema.Minute(seasonStart + 15*s.IntN(seasonQuarters))
 		fallbacks := []Fallback{{Kind: r.Kind, WithinM: 20_000}, {Shift: 60}, {Resource: oneOf(s.Rand, s.fleet...).ID}}
 		s.Shuffle(len(fallbacks), func(i, j int) { fallbacks[i], fallbacks[j] = fallbacks[j], fallbacks[i] })
-		needs[i] = Need{Resource: r.ID, Window: state.Window{Start: start, End: start + state.Minute(15*(2+s.IntN(23)))}, Else: fallbacks[:1+s.IntN(3)]}
+		needs[i] = Need{Resource: r.ID, Window: schema.Window{Start: start, End: start + schema.Minute(15*(2+s.IntN(23)))}, Else: fallbacks[:1+s.IntN(3)]}
 	}
 	return needs
 }
@@ -117,7 +119,7 @@ func (s *season) mixed() Request {
 		return Request{Op: Cancel, Booking: recent}
 	}
 	r := oneOf(s.Rand, s.fleet...)
-	r.At.Lat += s.Int32N(state.Degree/10) - state.Degree/20
+	r.At.Lat += s.Int32N(geo.Degree/10) - geo.Degree/20
 	return Request{Op: Put, By: dispatcher, Resource: r}
 }
 
@@ -250,7 +252,7 @@ func BenchmarkFullFleet(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			p := newPrimary()
 			book := func(n, start, length int, fallbacks ...Fallback) Request {
-				w := state.Window{Start: state.Minute(seasonStart + start), End: state.Minute(seasonStart + start + length)}
+				w := schema.Window{Start: schema.Minute(seasonStart + start), End: schema.Minute(seasonStart + start + length)}
 				return Request{Op: Book, By: ana, Needs: []Need{{Resource: fmt.Sprint("T-", n), Window: w, Else: fallbacks}}}
 			}
 			for n := range fleet {
@@ -299,8 +301,8 @@ func BenchmarkCostliest(b *testing.B) {
 		for i := range 8 {
 			r := Request{Op: Book}
 			for j := range NeedsMax {
-				start := state.Minute(crowded + 90*(i*NeedsMax+j))
-				r.Needs = append(r.Needs, Need{Resource: fmt.Sprint("T-", n), Window: state.Window{Start: start, End: start + 90}})
+				start := schema.Minute(crowded + 90*(i*NeedsMax+j))
+				r.Needs = append(r.Needs, Need{Resource: fmt.Sprint("T-", n), Window: schema.Window{Start: start, End: start + 90}})
 			}
 			p.commit(b, p.accept(fmt.Sprint("hq:", p.commits), r))
 		}

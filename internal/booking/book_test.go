@@ -3,17 +3,17 @@ package booking
 import (
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
-func forCrew(owner state.Author, r Request) Request {
+func forCrew(owner schema.Author, r Request) Request {
 	r.By, r.For = dispatcher, owner.Name
 	return r
 }
 
 func cancelOf(booking string) Request { return Request{Op: Cancel, By: ana, Booking: booking} }
 
-func releaseOf(booking string, at state.Minute) Request {
+func releaseOf(booking string, at schema.Minute) Request {
 	return Request{Op: Release, By: ana, Booking: booking, At: at}
 }
 

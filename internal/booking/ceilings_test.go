@@ -7,22 +7,23 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // A result has all the open answers of each booking that its write names.
 func TestASeenWhoseResultIsTooLargeIsRejected(t *testing.T) {
 	s, all := newTelling(t), Request{Op: Seen, By: ana}
-	large := slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", 40), Window: theHour}}, NeedsMax)
+	large := slices.Repeat([]schema.Slot{{Resource: strings.Repeat("x", 40), Window: theHour}}, NeedsMax)
 	for i := range 20 {
-		mark := aMark{Booking: fmt.Sprint("made-up:", i), Owner: state.NameHash(ana.Name)}
+		mark := aMark{Booking: fmt.Sprint("made-up:", i), Owner: schema.NameHash(ana.Name)}
 		all.Marks, mark.Slots = append(all.Marks, mark), large
 		s.see(mark)
 	}
 	w := s.accept("all", all)
 	tentative, _ := s.rules.Decide(s.Overlay(), w)
 	e, _ := s.commit(s, w)
-	equal(t, "cause", decoded(t, e.result).Cause, state.CauseTooLarge)
+	equal(t, "cause", decoded(t, e.result).Cause, schema.CauseTooLarge)
 	equal(t, "tentative result", tentative, e.result)
 }
 
@@ -41,16 +42,16 @@ func TestAWriteThatTripsTheRulesIsRejectedAndTold(t *testing.T) {
 	s.commits++
 	entry{w, result}.applyTo(t, s.Tables, s.commits)
 	s.expect("lost A> faulty")
-	equal(t, "the next write", s.write(s, "a:2", r).Outcome, state.Booked)
+	equal(t, "the next write", s.write(s, "a:2", r).Outcome, schema.Booked)
 }
 
 // Every replica applies a seen, and nothing counts that work. Memory stands in for time here.
 func TestAMarkCostsNoMoreBesideLargeOnes(t *testing.T) {
 	s, small := newTelling(t), Request{Op: Seen, By: ana}
-	large := slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", NameMax), Window: theHour}}, NeedsMax)
+	large := slices.Repeat([]schema.Slot{{Resource: strings.Repeat("x", NameMax), Window: theHour}}, NeedsMax)
 	for n := range 200 {
 		id := fmt.Sprint("made-up:", n)
-		mark := aMark{Booking: id, Owner: state.NameHash(ana.Name)}
+		mark := aMark{Booking: id, Owner: schema.NameHash(ana.Name)}
 		if n%4 == 0 {
 			small.Marks = append(small.Marks, mark)
 		} else {

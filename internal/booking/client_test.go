@@ -3,6 +3,7 @@ package booking
 import (
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -17,9 +18,9 @@ func TestNobodyTakesTheNextIDsOfAnothersClient(t *testing.T) {
 		s.Tables = throughCheckpoint(t, s.Tables).Fork()
 
 		res := s.write(s, c.client+":2", squat)
-		equal(t, c.client+": the other's write is turned down", res.Outcome == state.Conflict && res.Cause == state.CauseForeignID, c.owned)
-		equal(t, c.client+": the owner's is booked", s.write(s, c.client+":2", asking("", "B", "B")).Outcome == state.Booked, c.owned)
-		told := listOf(s, state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: theHour}, 0)
+		equal(t, c.client+": the other's write is turned down", res.Outcome == schema.Conflict && res.Cause == schema.CauseForeignID, c.owned)
+		equal(t, c.client+": the owner's is booked", s.write(s, c.client+":2", asking("", "B", "B")).Outcome == schema.Booked, c.owned)
+		told := listOf(s, state.Filter{Labels: schema.Labels{Owner: dispatcher.Name}, Window: theHour}, 0)
 		equal(t, c.client+": the other is told", len(told) == 1, c.owned)
 	}
 }
@@ -55,8 +56,8 @@ func TestNobodyTakesAClientBeforeItsFirstCommit(t *testing.T) {
 	s, client := newTelling(t), "a.x.by="+ana.Name
 	s.dispatch(client+":1", "", "C")
 	s.dispatch(client+":2", "", "C")
-	equal(t, "the book of the crew that drew the CLIENT", s.write(s, client+":2", asking("", "A", "A")).Outcome, state.Booked)
-	equal(t, "its next", s.write(s, client+":3", asking("", "C", "C")).Outcome, state.Booked)
+	equal(t, "the book of the crew that drew the CLIENT", s.write(s, client+":2", asking("", "A", "A")).Outcome, schema.Booked)
+	equal(t, "its next", s.write(s, client+":3", asking("", "C", "C")).Outcome, schema.Booked)
 	equal(t, "the other can read its loss", s.TurnedAway(client+":2", dispatcher.Name) != 0, true)
 }
 
@@ -65,7 +66,7 @@ func TestWhoseNameAnIDHas(t *testing.T) {
 		"a.by=e41@ridge:7": "e41@ridge", "a.by=x.by=e.41:f00d": "e.41", "a:b.by=e41:7": "e41",
 		"a.by=e41": "", "a.by=:7": "", "aby=e41:7": "", "a.by=e41=:7": "", "a:7.by=e41": "", "": "",
 	} {
-		equal(t, id, state.NamedOwner(id), want)
+		equal(t, id, schema.NamedOwner(id), want)
 	}
 }
 

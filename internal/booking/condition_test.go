@@ -6,14 +6,16 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
 func TestConditions(t *testing.T) {
-	r := state.Resource{ID: "T-14", Kind: "tender", At: state.PointAt(44.1, -121), Tags: []string{"type1", "foam"}, InService: true}
+	r := schema.Resource{ID: "T-14", Kind: "tender", At: geo.PointAt(44.1, -121), Tags: []string{"type1", "foam"}, InService: true}
 	p := newPrimary()
 	p.write(t, "put", Request{Op: Put, By: dispatcher, Resource: r})
-	found, _ := p.Search(state.Query{Kind: "tender", Near: new(state.PointAt(44, -121)), WithinM: WithinMaxM}).Next()
+	found, _ := p.Search(state.Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: WithinMaxM}).Next()
 	c := candidate{Resource: &r, distance: found.Distance}
 	for source, want := range map[string]bool{
 		`"type1" in tags && kind == "tender" && in_service`:                  true,
@@ -90,7 +92,7 @@ func TestCompilingIsBounded(t *testing.T) {
 }
 
 func TestListsAreChargedByTheItem(t *testing.T) {
-	c := candidate{Resource: &state.Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
+	c := candidate{Resource: &schema.Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
 	for source, items := range map[string]int{
 		`tags == tags`:                 TagsMax,
 		`size(tags + tags + tags) > 0`: 5 * TagsMax,
@@ -105,7 +107,7 @@ func TestListsAreChargedByTheItem(t *testing.T) {
 // If this fails after an upgrade of CEL, results would change. Mend the costs, not the figures.
 func TestTheCostsOfConditionsNeverChange(t *testing.T) {
 	long := strings.Repeat("ab", NameMax/2)
-	c := candidate{Resource: &state.Resource{ID: long, Kind: "tender", Tags: slices.Repeat([]string{long}, TagsMax), InService: true}}
+	c := candidate{Resource: &schema.Resource{ID: long, Kind: "tender", Tags: slices.Repeat([]string{long}, TagsMax), InService: true}}
 	for source, want := range map[string]int{
 		`in_service && lat < 44.5 || kind == "dozer"`:                       3,
 		`"foam" in tags || id in ["T-15", "T-16"]`:                          34,
@@ -127,7 +129,7 @@ func TestTheCostsOfConditionsNeverChange(t *testing.T) {
 func FuzzCondition(f *testing.F) {
 	f.Add(`tags.exists(t, t.matches("^ty")) && distance_km < 5`)
 	f.Add(`tags[int(lat)] == string(bytes(id))`)
-	r := state.Resource{ID: "T-14", Kind: "tender", At: state.PointAt(44, -121), Tags: []string{"type1"}, InService: true}
+	r := schema.Resource{ID: "T-14", Kind: "tender", At: geo.PointAt(44, -121), Tags: []string{"type1"}, InService: true}
 	f.Fuzz(func(t *testing.T, source string) {
 		if len(source) > WhereMax {
 			t.Skip()

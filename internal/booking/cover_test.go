@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestPreferringTheHoldTakesNoUnitFromABooking(t *testing.T) {
@@ -24,7 +24,7 @@ func TestABookForARequestThatIsStillWaitingIsNotCoveredAndDoesNotPassIt(t *testi
 	a := newAbsence(t)
 	const first = "app.by=e41:1"
 	refused, helps := wanting("none", 100), wanting("A", 100)
-	refused.By, helps.By, helps.Number = state.Author{Name: "e41"}, state.Author{Name: "h7"}, first
+	refused.By, helps.By, helps.Number = schema.Author{Name: "e41"}, schema.Author{Name: "h7"}, first
 	a.blind(first, refused, "rejected")
 	a.blind("app.by=h7:1", helps, "booked A")
 	altered := a.rules.Alters(a.Tables, a.backlog[0], false)

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -80,8 +81,8 @@ func (r *Request) givenUp(yield func(booking string) bool) {
 // addOrigin adds the replica that accepted a write. Unlike the site, a thief can't choose that.
 func (l *rowList) addOrigin(w *bayou.Write) { l.addCredential(AuthorOf(w.Body).Via) }
 
-func (l *rowList) addCredential(via state.Credential) {
-	if via != (state.Credential{}) {
+func (l *rowList) addCredential(via schema.Credential) {
+	if via != (schema.Credential{}) {
 		l.add(originRow, string(via.Issuer[:])+string(via.ID[:]))
 	}
 }
@@ -126,7 +127,7 @@ func (l *rowList) addAltered(r state.Reader, write string, req *Request) {
 			l.add(namedRow, id)
 		}
 	case Amend, Cancel, Release:
-		if req.By.Rights < state.Dispatcher {
+		if req.By.Rights < schema.Dispatcher {
 			l.add(ownedRow, ownedBy(req.Booking, req.By.Name))
 		} else {
 			l.add(namedRow, req.Booking)
@@ -167,7 +168,7 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	case Revoke:
 		// One that is made in a laptop's own camp spares what the camp had seen, at whichever site that was written.
 		if req := rs.loadIfAllowed(r, w); req != nil {
-			rows.addCredential(state.Credential{ID: req.Revocation.Replica, Issuer: cmp.Or(req.By.Via.Issuer, req.By.Via.ID)})
+			rows.addCredential(schema.Credential{ID: req.Revocation.Replica, Issuer: cmp.Or(req.By.Via.Issuer, req.By.Via.ID)})
 		}
 		return rows
 	}
@@ -249,7 +250,7 @@ func (l *rowList) addMentioned(r state.Reader, condition string) {
 		l.addBooking(r, name)
 		for _, w := range m.windows {
 			resource, _ := r.Spelling(name)
-			l.addSlot(r, state.Slot{Resource: resource, Window: w})
+			l.addSlot(r, schema.Slot{Resource: resource, Window: w})
 		}
 	}
 }
@@ -316,11 +317,11 @@ func (l *rowList) addChoices(r state.Reader, n *Need) {
 
 // addSlot adds a slot's resource, and whatever is in the slot now. The first few bookings will do, since that bounds the work.
 // Under a duty limit, the bookings around the slot may be in its way too.
-func (l *rowList) addSlot(r state.Reader, s state.Slot) {
+func (l *rowList) addSlot(r state.Reader, s schema.Slot) {
 	l.addResource(r, s.Resource, s.Window)
 	claims := r.Claims(s.Resource, s.Window, DivertMax+1)
 	if limit := limitInWay(r, s, 0, ""); limit != nil {
-		claims = append(claims, r.Claims(s.Resource, state.DutyReach(s.Window, limit.Per, 0), claimsJudgedMax)...)
+		claims = append(claims, r.Claims(s.Resource, schema.DutyReach(s.Window, limit.Per, 0), claimsJudgedMax)...)
 	}
 	for _, c := range claims {
 		l.addBooking(r, c.Booking)
@@ -332,7 +333,7 @@ func (l *rowList) addSlot(r state.Reader, s state.Slot) {
 	}
 }
 
-func (l *rowList) addResource(r state.Reader, id string, w state.Window) {
+func (l *rowList) addResource(r state.Reader, id string, w schema.Window) {
 	l.add(resourceRow, id)
 	for _, h := range r.HoldsOn(id, w) {
 		l.add(namedRow, h.ID)

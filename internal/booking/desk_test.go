@@ -8,13 +8,14 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // A fire is a primary with tenders A, B and C, and a clock. Its writes are answered as a replica answers them.
 type fire struct {
 	telling
-	now     state.Minute
+	now     schema.Minute
 	office  *desk
 	streams bayou.Stream
 	log     map[bayou.CSN]entry // of the writes that desks have sent
@@ -33,7 +34,7 @@ type desk struct {
 	ticket    Ticket // of the last answer
 }
 
-var ben = state.Author{Name: "ben", Rights: state.Crew, Token: state.Credential{ID: state.KeyID{0xb1}}}
+var ben = schema.Author{Name: "ben", Rights: schema.Crew, Token: schema.Credential{ID: schema.KeyID{0xb1}}}
 
 func newFire(t *testing.T) *fire {
 	f := &fire{telling: newTelling(t), now: 1, streams: office, log: map[bayou.CSN]entry{}}
@@ -115,14 +116,14 @@ func (d *desk) returns(want ...string) {
 }
 
 // pass commits a write, and keeps it for the rules to recall.
-func (f *fire) pass(w *bayou.Write) *state.Result {
+func (f *fire) pass(w *bayou.Write) *schema.Result {
 	f.Helper()
 	result := f.telling.pass(w)
 	f.log[bayou.CSN(f.commits)] = entry{w, result.Encode()}
 	return result
 }
 
-func spell(slots []state.Slot) string {
+func spell(slots []schema.Slot) string {
 	var words []string
 	for _, s := range slots {
 		words = append(words, fmt.Sprintf("%s%d-%d", s.Resource, s.Start, s.End))
@@ -130,11 +131,11 @@ func spell(slots []state.Slot) string {
 	return strings.Join(words, "+")
 }
 
-func outline(res *state.Result) string {
-	if res.HasSteps() && res.Outcome == state.Applied {
+func outline(res *schema.Result) string {
+	if res.HasSteps() && res.Outcome == schema.Applied {
 		return outlinePlan(res)
 	}
-	if res.Outcome == state.Rejected {
+	if res.Outcome == schema.Rejected {
 		return "rejected " + res.Cause.String()
 	}
 	return strings.TrimSpace(res.Outcome.String() + " " + spell(res.Slots()))
@@ -154,7 +155,7 @@ func wants(needs ...string) Request {
 	return r
 }
 
-func (r Request) from(by state.Author) Request { r.By = by; return r }
+func (r Request) from(by schema.Author) Request { r.By = by; return r }
 
 func (r Request) of(booking string) Request { return amending(booking, r) }
 
@@ -166,12 +167,12 @@ func (f *fire) holds(id, want string) {
 	equal(f.T, "the slots of "+id, spell(b.Slots), want)
 }
 
-func changesOf(r state.Reader, who state.Author) []listed {
-	return listOf(r, state.Filter{Labels: state.Labels{Owner: who.Name}, Window: state.Window{End: state.MinuteMax}}, 0)
+func changesOf(r state.Reader, who schema.Author) []listed {
+	return listOf(r, state.Filter{Labels: schema.Labels{Owner: who.Name}, Window: schema.Window{End: schema.MinuteMax}}, 0)
 }
 
 // tells checks a name's list, and that one acknowledgement clears it. That is not committed.
-func (f *fire) tells(who state.Author, want ...string) {
+func (f *fire) tells(who schema.Author, want ...string) {
 	f.Helper()
 	var got []string
 	var marks []changes.Mark
@@ -186,7 +187,7 @@ func (f *fire) tells(who state.Author, want ...string) {
 }
 
 // acknowledges commits a seen of a name's whole list.
-func (f *fire) acknowledges(who state.Author) {
+func (f *fire) acknowledges(who schema.Author) {
 	f.Helper()
 	r := Request{Op: Seen, By: who}
 	for _, c := range changesOf(f.Tables, who) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -12,7 +13,7 @@ import (
 // those that are in the way of the slots that it grants are displaced.
 
 // displace returns the rows of the named bookings that are in the way of some slots, as the book leaves them.
-func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []state.Slot) (displaced []state.Row) {
+func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []schema.Slot) (displaced []schema.Row) {
 	for _, id := range req.Divert {
 		row, _ := r.Row(id)
 		taken := without(row.Slots, without(row.Slots, slots))
@@ -22,11 +23,11 @@ func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []
 		if req.keepsPast {
 			row.Slots = without(before(row.Slots, rs.divertsFrom(r, req, &row, slots)), slots)
 		} else {
-			first := slices.MinFunc(taken, func(a, b state.Slot) int { return cmp.Compare(a.Start, b.Start) })
+			first := slices.MinFunc(taken, func(a, b schema.Slot) int { return cmp.Compare(a.Start, b.Start) })
 			row.Slots = before(row.Slots, min(rs.merge.moment, first.Start))
 		}
-		if row.Version = w.ID; row.Status != state.StatusCancelled {
-			row.Status = state.StatusDiverted
+		if row.Version = w.ID; row.Status != schema.StatusCancelled {
+			row.Status = schema.StatusDiverted
 		}
 		displaced = append(displaced, row)
 	}
@@ -34,29 +35,29 @@ func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []
 }
 
 // divertsFrom returns the minute at which a book that is granted some slots ends a booking.
-func (rs *Rules) divertsFrom(r state.Reader, req *Request, row *state.Row, granted []state.Slot) state.Minute {
+func (rs *Rules) divertsFrom(r state.Reader, req *Request, row *schema.Row, granted []schema.Slot) schema.Minute {
 	made := max(req.countsFrom(), min(req.acceptedMinute(), req.moment)) // nobody hears of it while it waits at its client
-	if !state.SameSlots(granted, req.Shown.Slots) && req.final || rs.isLate(r, req, row, since(row.Slots, made)) {
+	if !schema.SameSlots(granted, req.Shown.Slots) && req.final || rs.isLate(r, req, row, since(row.Slots, made)) {
 		made = req.moment
 	}
 	return max(made, r.Season().Before)
 }
 
 // finishDivert adds to the result of a book what it does to the holds that it names, and tells the owners of what it has displaced.
-func finishDivert(r state.Reader, w *bayou.Write, req *Request, res *state.Result, displaced []state.Row) {
+func finishDivert(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, displaced []schema.Row) {
 	slots := res.Slots()
 	for _, id := range req.Divert {
-		h, isBooking := r.Hold(id), slices.ContainsFunc(displaced, func(row state.Row) bool { return row.ID == id })
-		if h != nil && !isBooking && slices.ContainsFunc(slots, func(s state.Slot) bool { return slices.Contains(r.HoldsOn(s.Resource, s.Window), h) }) {
-			res.Add(state.YieldHold).Of = id
+		h, isBooking := r.Hold(id), slices.ContainsFunc(displaced, func(row schema.Row) bool { return row.ID == id })
+		if h != nil && !isBooking && slices.ContainsFunc(slots, func(s schema.Slot) bool { return slices.Contains(r.HoldsOn(s.Resource, s.Window), h) }) {
+			res.Add(schema.YieldHold).Of = id
 		}
 	}
 	for i := range displaced {
 		n := r.Notice(displaced[i].ID, displaced[i].Owner)
-		if had, _ := r.Row(displaced[i].ID); len(res.Encode()) < state.ResultMax/2 { // the old slots must not make the divert too large
+		if had, _ := r.Row(displaced[i].ID); len(res.Encode()) < schema.ResultMax/2 { // the old slots must not make the divert too large
 			nameLoss(r, w, req, &n, &had, &displaced[i])
 		}
-		n.Cause, n.By = state.CauseEdited, res.By
+		n.Cause, n.By = schema.CauseEdited, res.By
 		addNotice(res, w, n, &displaced[i], false)
 	}
 }

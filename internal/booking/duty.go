@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -21,21 +23,21 @@ const (
 // A dutyCheck is scratch space.
 type dutyCheck struct {
 	limits []*state.Limit
-	times  []state.Window
+	times  []schema.Window
 }
 
 // read finds the limits of a slot's unit, and what other bookings have of it within their reach. It returns that reach.
-func (d *dutyCheck) read(r state.Reader, resource string, w state.Window, except string, also []string) (reach state.Window) {
-	var longest state.Minute
+func (d *dutyCheck) read(r state.Reader, resource string, w schema.Window, except string, also []string) (reach schema.Window) {
+	var longest schema.Minute
 	for _, l := range d.limits {
 		longest = max(longest, l.Per)
 	}
-	reach = state.DutyReach(w, longest, r.Season().Before)
+	reach = schema.DutyReach(w, longest, r.Season().Before)
 	d.times = r.Booked(d.times[:0], resource, reach, except, also)
 	return reach
 }
 
-func (d *dutyCheck) add(resource string, slots ...state.Slot) {
+func (d *dutyCheck) add(resource string, slots ...schema.Slot) {
 	for _, s := range slots {
 		if s.Resource == resource {
 			d.times = append(d.times, s.Window)
@@ -44,8 +46,8 @@ func (d *dutyCheck) add(resource string, slots ...state.Slot) {
 }
 
 // passed returns the first limit that the times pass in some window which overlaps an added slot, or nil.
-func (d *dutyCheck) passed(reach state.Window, added ...state.Slot) *state.Limit {
-	load := state.WorkloadOf(d.times, reach)
+func (d *dutyCheck) passed(reach schema.Window, added ...schema.Slot) *state.Limit {
+	load := schema.WorkloadOf(d.times, reach)
 	for _, l := range d.limits {
 		for _, s := range added {
 			if most, _ := load.Peak(s.Window, l.Per); most > l.Most {
@@ -57,7 +59,7 @@ func (d *dutyCheck) passed(reach state.Window, added ...state.Slot) *state.Limit
 }
 
 // overLimit reports whether a duty limit keeps the request from a slot that is free.
-func (m *merge) overLimit(slot state.Slot) bool {
+func (m *merge) overLimit(slot schema.Slot) bool {
 	r, req, d := m.reader, m.req, &m.duty
 	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 || req.Override != "" || m.stands(slot) {
 		return false
@@ -82,7 +84,7 @@ func (m *merge) overLimit(slot state.Slot) bool {
 }
 
 // stands reports whether a slot was shown to a crew that has been promised it, or has begun to work what it was shown.
-func (m *merge) stands(slot state.Slot) bool {
+func (m *merge) stands(slot schema.Slot) bool {
 	shown := &m.req.Shown
 	if !liesWithin(slot, shown.Slots) {
 		return false
@@ -91,7 +93,7 @@ func (m *merge) stands(slot state.Slot) bool {
 }
 
 // added returns the time still to come that a slot, and those of the earlier needs, add to what the booking has of one unit.
-func (m *merge) added(slot state.Slot) []state.Slot {
+func (m *merge) added(slot schema.Slot) []schema.Slot {
 	added := m.spare[:0]
 	for i := range len(m.slots) + 1 {
 		s := slot
@@ -109,7 +111,7 @@ func (m *merge) added(slot state.Slot) []state.Slot {
 }
 
 // displacedBy returns the bookings that the request names and that are in the way of a slot, and the time that they have worked.
-func (m *merge) displacedBy(slot state.Slot) (bookings []string, worked []state.Slot) {
+func (m *merge) displacedBy(slot schema.Slot) (bookings []string, worked []schema.Slot) {
 	for _, id := range m.req.Divert {
 		if row, _ := m.reader.Row(id); slices.ContainsFunc(row.Slots, slot.Clashes) {
 			bookings, worked = append(bookings, id), append(worked, before(row.Slots, m.req.moment)...)
@@ -119,7 +121,7 @@ func (m *merge) displacedBy(slot state.Slot) (bookings []string, worked []state.
 }
 
 // Booked implements state.Reader.
-func (t *trial) Booked(times []state.Window, resource string, w state.Window, except string, also []string) []state.Window {
+func (t *trial) Booked(times []schema.Window, resource string, w schema.Window, except string, also []string) []schema.Window {
 	t.charge(len(t.hidden) + len(t.slots[resource])/slotsPerWork)
 	for _, s := range t.slots[resource] {
 		if s.booking != except && !slices.Contains(also, s.booking) {
@@ -130,12 +132,12 @@ func (t *trial) Booked(times []state.Window, resource string, w state.Window, ex
 }
 
 // LimitInWay returns a duty limit that a new booking of a resource would pass, or nil.
-func LimitInWay(r state.Reader, resource string, w state.Window, now state.Minute) *state.Limit {
-	return limitInWay(r, state.Slot{Resource: resource, Window: w}, now, "")
+func LimitInWay(r state.Reader, resource string, w schema.Window, now schema.Minute) *state.Limit {
+	return limitInWay(r, schema.Slot{Resource: resource, Window: w}, now, "")
 }
 
 // limitInWay is that for a slot of a booking which would have some others too.
-func limitInWay(r state.Reader, slot state.Slot, now state.Minute, except string, others ...state.Slot) *state.Limit {
+func limitInWay(r state.Reader, slot schema.Slot, now schema.Minute, except string, others ...schema.Slot) *state.Limit {
 	d := dutyCheck{limits: r.LimitsOn(nil, slot.Resource)}
 	added, toCome := from(slot, now)
 	if len(d.limits) == 0 || !toCome {
@@ -149,9 +151,9 @@ func limitInWay(r state.Reader, slot state.Slot, now state.Minute, except string
 
 // explainLimit words CauseOverLimit for a need of a booking. A result doesn't record the limit, so it names the one that is
 // in the way now, or else all that may have been.
-func explainLimit(r state.Reader, booking string, need *Need, incidentPlace *state.Point) string {
+func explainLimit(r state.Reader, booking string, need *Need, incidentPlace *geo.Point) string {
 	subject, limits := cmp.Or(need.Resource, "the wanted resource"), r.Limits()
-	if l := limitInWay(r, state.Slot{Resource: need.Resource, Window: need.Window}, 0, booking); l != nil {
+	if l := limitInWay(r, schema.Slot{Resource: need.Resource, Window: need.Window}, 0, booking); l != nil {
 		limits = []*state.Limit{l}
 	} else if need.Resource != "" {
 		limits = r.LimitsOn(nil, need.Resource)
@@ -160,7 +162,7 @@ func explainLimit(r state.Reader, booking string, need *Need, incidentPlace *sta
 		f := &need.Else[0]
 		q := state.Query{Kind: f.Kind, Tags: f.Tags, Near: cmp.Or(f.Near, incidentPlace), WithinM: f.WithinM, Window: need.Window, Except: booking}
 		for _, unit := range r.Free(q, nil, state.Rank{}, namedLimitsMax) {
-			if l := limitInWay(r, state.Slot{Resource: unit.ID, Window: need.Window}, 0, booking); l != nil && !slices.Contains(limits, l) {
+			if l := limitInWay(r, schema.Slot{Resource: unit.ID, Window: need.Window}, 0, booking); l != nil && !slices.Contains(limits, l) {
 				limits = append(limits, l)
 			}
 		}

@@ -4,12 +4,14 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
-var chief = state.Author{Name: "chief", Rights: state.Admin}
+var chief = schema.Author{Name: "chief", Rights: schema.Admin}
 
-func limiting(id string, most, per state.Minute) Request {
+func limiting(id string, most, per schema.Minute) Request {
 	return Request{Op: PutLimit, By: chief, Limit: &state.Limit{ID: id, Kind: "Tender", Most: most, Per: per}}
 }
 
@@ -94,8 +96,8 @@ func TestADutyLimitBindsEveryBooking(t *testing.T) {
 			base := f.baseAt(200)
 			equal(f.T, "the sum", base.Sum(), f.Sum())
 			for _, r := range []state.Reader{f.Tables, base} {
-				equal(f.T, "within", LimitInWay(r, "A", state.Window{Start: 200, End: 300}, 200), nil)
-				equal(f.T, "beyond", LimitInWay(r, "A", state.Window{Start: 200, End: 301}, 200).ID, "shift")
+				equal(f.T, "within", LimitInWay(r, "A", schema.Window{Start: 200, End: 300}, 200), nil)
+				equal(f.T, "beyond", LimitInWay(r, "A", schema.Window{Start: 200, End: 301}, 200).ID, "shift")
 			}
 		},
 	})
@@ -112,7 +114,7 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			west.returns("booked C1100-1160", "rejected over_limit")
 			f.tells(ana, "a:1 moved A1100-1160>C1100-1160 over_limit", "a:2 lost B1100-1160> over_limit")
 			page, _ := f.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
-			equal(f.T, "the request", page[0].Cause, state.CauseOverLimit)
+			equal(f.T, "the request", page[0].Cause, schema.CauseOverLimit)
 		},
 		"a booking that has been begun stands whole": func(f *fire) {
 			camp := f.leave("camp")
@@ -128,8 +130,8 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			f.do("a:3", wants("A1300-1310"), "rejected over_limit")
 		},
 		"a covered booking stands, though its camp is bound too": func(f *fire) {
-			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &state.HoldTerms{
-				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: state.Window{Start: 1100, End: 2000}, Always: true,
+			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{
+				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: schema.Window{Start: 1100, End: 2000}, Always: true,
 			}}, "applied")
 			camp := f.leave("ridge")
 			camp.setting = Setting{Reach: CutOff, MayCover: true}
@@ -143,7 +145,7 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			for id, c := range map[string][2]string{"a:2": {"AB1100-1160", "booked B1100-1160"}, "a:3": {"A1100-1160", "rejected over_limit"}} {
 				retry := wants(c[0])
 				equal(f.T, "it fits", retry.UseTicket(f.Tables, id, f.leave("camp").send(id, retry, c[1])), true)
-				equal(f.T, "its cause", retry.Shown.Cause, state.CauseHeld)
+				equal(f.T, "its cause", retry.Shown.Cause, schema.CauseHeld)
 			}
 		},
 	})
@@ -153,7 +155,7 @@ func TestARefusalNamesItsLimit(t *testing.T) {
 	f := newFire(t)
 	f.do("limit:1", limiting("day", 8*60, 24*60), "applied")
 	f.do("limit:2", limiting("week", 90, 6*24*60), "applied")
-	anyTender := Request{Op: Book, By: ana, Needs: []Need{{Window: state.Window{Start: 600, End: 720}, Else: []Fallback{{Kind: "tender", WithinM: 1000, Near: new(state.PointAt(44, -121))}}}}}
+	anyTender := Request{Op: Book, By: ana, Needs: []Need{{Window: schema.Window{Start: 600, End: 720}, Else: []Fallback{{Kind: "tender", WithinM: 1000, Near: new(geo.PointAt(44, -121))}}}}}
 	for _, r := range []Request{wants("A600-720"), anyTender} {
 		reason := Explain(f.Tables, "a:1", &r, decoded(t, f.leave("camp").answer("a:1", r)))
 		if !strings.Contains(reason, "would pass the duty limit week (1.5 hours in any 144 for the kind Tender)") {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -39,7 +40,7 @@ func (d *desk) pends(id string, r Request) *bayou.Write {
 	return w
 }
 
-func (d *desk) lists(who state.Author, want ...string) {
+func (d *desk) lists(who schema.Author, want ...string) {
 	d.Helper()
 	var got []string
 	for _, c := range changesOf(d.view, who) {
@@ -244,7 +245,7 @@ func TestARetryWhoseFirstAnswerHasComeInAReceiptIsNeverPast(t *testing.T) {
 	laptop.pends("phone:1", Request{Op: Release, By: ana, Booking: "a:1", At: 90, IfVersion: "a:1"})
 	camp.takes(laptop.commitNext())
 	camp.pends("a:2", shorter)
-	list := listOf(camp.view, state.Filter{Window: state.Window{End: state.MinuteMax}}, 150)
+	list := listOf(camp.view, state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 150)
 	equal(t, "a change that is not past", len(list) == 1 && !list[0].Past, true)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -18,8 +19,8 @@ type sequel struct {
 }
 
 func sequels() []sequel {
-	by := func(author state.Author, r Request) Request { r.By = author; return r }
-	rival := func(author state.Author, tender string) Request {
+	by := func(author schema.Author, r Request) Request { r.By = author; return r }
+	rival := func(author schema.Author, tender string) Request {
 		r := by(author, asking("", tender, tender))
 		r.Crew = "H7"
 		return r
@@ -105,11 +106,11 @@ func (l *earlyLog) fault(view *state.Overlay) string {
 		return ""
 	}
 	left := func(row state.Booking) bool {
-		return row.Version == b.Version && row.Cancelled == b.Cancelled && state.SameSlots(row.Slots, b.Slots) &&
+		return row.Version == b.Version && row.Cancelled == b.Cancelled && schema.SameSlots(row.Slots, b.Slots) &&
 			(b.By == row.By || b.By == "" && b.Cancelled) && (b.Crew == row.Crew || b.Crew == "")
 	}
 	switch last := l.rows[len(l.rows)-1]; {
-	case b.Tentative && b.Version == last.Version && state.SameSlots(b.Slots, last.Slots):
+	case b.Tentative && b.Version == last.Version && schema.SameSlots(b.Slots, last.Slots):
 		return fmt.Sprintf("%+v is tentative, though the result that left it so is final", b)
 	case !b.Tentative && !slices.ContainsFunc(l.rows, left):
 		return fmt.Sprintf("%+v is final, though no commit left it so", b)
@@ -179,7 +180,7 @@ func TestOnlyItsOwnerCancelsABookingThatIsKnownFromAnEarlyAmend(t *testing.T) {
 		named[s.name] = s
 	}
 	for _, amend := range []string{"ana's amend", "a dispatcher's amend"} {
-		for cancel, want := range map[string][]any{"ana's cancel": {state.Applied, state.CauseNone, true}, "a crew's cancel": {state.Rejected, state.CauseNotOwner, false}} {
+		for cancel, want := range map[string][]any{"ana's cancel": {schema.Applied, schema.CauseNone, true}, "a crew's cancel": {schema.Rejected, schema.CauseNotOwner, false}} {
 			l := newEarlyLog(t, []sequel{named[amend]})
 			view := l.view(2, 0)
 			res := l.tentatively(view, named[cancel].id, named[cancel].Request)

@@ -3,6 +3,8 @@ package booking
 import (
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -42,21 +44,21 @@ func (rs *Rules) expecting() *expected {
 
 // Subject implements bayou.LaneRules. The row of an edit starts with its booking.
 func (*Rules) Subject(w *bayou.Write) string {
-	in := state.ReadRow(split(w.Body).operation)
+	in := schema.ReadRow(split(w.Body).operation)
 	if op := Op(in.Byte()); op == Amend || op == Cancel || op == Release {
-		return new(state.ReadRow(in.Text())).Text()
+		return new(schema.ReadRow(in.Text())).Text()
 	}
 	return w.ID
 }
 
 // Moves implements bayou.LaneRules.
-func (*Rules) Moves(w *bayou.Write) (resource string, to state.Point) {
-	in := state.ReadRow(split(w.Body).operation)
+func (*Rules) Moves(w *bayou.Write) (resource string, to geo.Point) {
+	in := schema.ReadRow(split(w.Body).operation)
 	op := Op(in.Byte())
 	if op != Move && op != Put {
 		return "", to
 	}
-	in = state.ReadRow(in.Text())
+	in = schema.ReadRow(in.Text())
 	if resource = in.Text(); op == Put {
 		in.Text() // its kind
 	}
@@ -74,9 +76,9 @@ func (rs *Rules) ExpectOffers(t *state.Tables, n int, request func(i int) (id st
 }
 
 // appendLikely appends the slots that a request wants first, and any other that it was shown.
-func (r *Request) appendLikely(slots []state.Slot) []state.Slot {
+func (r *Request) appendLikely(slots []schema.Slot) []schema.Slot {
 	for i := range r.Needs {
-		slots = append(slots, state.Slot{Resource: r.Needs[i].Resource, Window: r.Needs[i].Window})
+		slots = append(slots, schema.Slot{Resource: r.Needs[i].Resource, Window: r.Needs[i].Window})
 	}
 	for _, s := range r.Shown.Slots {
 		if s.Choice != 0 {
@@ -84,7 +86,7 @@ func (r *Request) appendLikely(slots []state.Slot) []state.Slot {
 		}
 	}
 	if r.Resource.ID != "" {
-		slots = append(slots, state.Slot{Resource: r.Resource.ID})
+		slots = append(slots, schema.Slot{Resource: r.Resource.ID})
 	}
 	return slots
 }

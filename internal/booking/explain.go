@@ -7,22 +7,24 @@ import (
 	"time"
 
 	"emberline/internal/release"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
 // Explain words the reason for the result of the write with this id, or returns "" if the
 // write got just what it asked for. Results don't record who was in the way, so it names
 // whoever is now. If the body is not at this replica, req is nil and the wording is vaguer.
-func Explain(r state.Reader, id string, req *Request, res *state.Result) string {
+func Explain(r state.Reader, id string, req *Request, res *schema.Result) string {
 	switch res.Outcome {
-	case state.Duplicate:
+	case schema.Duplicate:
 		return "an earlier copy of this request is in the log"
-	case state.Declined:
+	case schema.Declined:
 		return "this express copy has left its request to the ordinary one"
-	case state.Conflict:
-		if state.IsShutOut(res.Outcome, res.Cause) {
+	case schema.Conflict:
+		if schema.IsShutOut(res.Outcome, res.Cause) {
 			return "the replica that accepted it has been revoked; send it again at another replica"
-		} else if res.Cause == state.CauseForeignID {
+		} else if res.Cause == schema.CauseForeignID {
 			return "the CLIENT of this id is another name's; make it anew under a CLIENT of your own"
 		}
 		return "a different write came first under this id"
@@ -30,7 +32,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	if req != nil && req.Uncoverable {
 		plain := *req
 		plain.Uncoverable = false
-		why := "it is not covered, since anybody could take its id: use ids like CLIENT" + state.OwnerMark + req.By.Name + ":1"
+		why := "it is not covered, since anybody could take its id: use ids like CLIENT" + schema.OwnerMark + req.By.Name + ":1"
 		return strings.TrimPrefix(Explain(r, id, &plain, res)+"; "+why, "; ")
 	}
 	if why := breachWords[res.Breach()]; why != "" {
@@ -38,129 +40,129 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		plain.Attributes = ""
 		return strings.TrimSuffix("it was covered, but "+why+"; "+Explain(r, id, req, &plain), "; ")
 	}
-	if res.HasSteps() && res.Cause != state.CauseNone {
+	if res.HasSteps() && res.Cause != schema.CauseNone {
 		return explainPlan(r, req, res)
-	} else if req != nil && res.Cause != state.CauseNone {
+	} else if req != nil && res.Cause != schema.CauseNone {
 		req = req.spelt(r)
 	}
-	if req != nil && req.Op == Archive && res.Cause == state.CauseOnHold {
+	if req != nil && req.Op == Archive && res.Cause == schema.CauseOnHold {
 		name := "a hold"
 		if h := holdInTheWay(r, req.Before); h != nil {
 			name = "the hold " + h.ID
 		}
 		return name + " was in force within that time, so its site may have covered bookings waiting; wait until that site is back, and end the hold if it is still in force"
 	}
-	if req != nil && !req.Op.books() && (res.Cause == state.CauseUnknownResource || res.Cause == state.CauseOnHold) {
+	if req != nil && !req.Op.books() && (res.Cause == schema.CauseUnknownResource || res.Cause == schema.CauseOnHold) {
 		return explainResource(r, req, res.Cause)
 	}
 	if needCauses[res.Cause] {
 		return explainNeed(r, id, req, res)
 	}
 	switch res.Cause {
-	case state.CauseNone:
+	case schema.CauseNone:
 		if release.Next && res.Attributes != "" {
 			return "probed"
 		}
 		return explainWorked(r, res)
-	case state.CauseUnknownBooking:
+	case schema.CauseUnknownBooking:
 		return "the write to edit was rejected, or is not a booking"
-	case state.CauseCancelled:
+	case schema.CauseCancelled:
 		if req == nil {
 			return "the booking had already been cancelled"
 		} else if req.Op != Amend {
 			return "it was cancelled before it arrived"
 		}
 		return "the booking to amend is cancelled"
-	case state.CauseNotArrived:
+	case schema.CauseNotArrived:
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
-	case state.CauseSuperseded:
+	case schema.CauseSuperseded:
 		if req != nil && req.Sighted != 0 {
 			return "a later report of where the unit is stands, or you changed the same thing later" // the result does not say which
 		}
-		if res.Outcome != state.Rejected {
+		if res.Outcome != schema.Rejected {
 			return "the booking was changed or ended after this was made, so this counts only for the time before that"
 		}
 		return "you changed the same thing later, and that change stands"
-	case state.CauseTooMany:
+	case schema.CauseTooMany:
 		if req != nil && (req.Op == PutIncident || req.Op == PutLimit) {
 			return fmt.Sprintf("there can be only %d incidents and %d duty limits; remove some", state.IncidentsMax, state.LimitsMax)
 		}
 		return fmt.Sprintf("there can be only %d holds that are not over, %d in all, and %d service windows of one resource; end some", HoldsMax, HoldsKeptMax, ServiceWindowsMax)
-	case state.CauseChanged:
+	case schema.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
 			return "the hold had changed since its replica looked at it"
 		}
 		return "the booking has changed since the version that this write names; look at it again"
-	case state.CauseAmbiguous:
+	case schema.CauseAmbiguous:
 		if req == nil || req.twins == nil {
 			return "several resources have a name like one that it gives; spell it exactly as the fleet does"
 		}
 		return fmt.Sprintf("the fleet has the resources %+q, and it could mean any of them; spell it exactly as the fleet does", req.twins)
-	case state.CauseNotChosen:
+	case schema.CauseNotChosen:
 		return "its alternative of the plan has not taken effect"
-	case state.CauseUnmet:
+	case schema.CauseUnmet:
 		return "the condition of each alternative was false"
-	case state.CauseIDTaken:
+	case schema.CauseIDTaken:
 		return "a different write came first under its id"
-	case state.CauseFilled:
+	case schema.CauseFilled:
 		if req != nil {
 			if rival, fills := req.rival(r, id); fills {
 				return "its request is already filled by booking " + rival
 			}
 		}
 		return "its request had already been filled by another booking"
-	case state.CauseFleetFull:
+	case schema.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
-	case state.CauseAboveLevel:
+	case schema.CauseAboveLevel:
 		return "it uses something from a later release, which an administrator had not switched on with `emberline upgrade`"
-	case state.CauseArchived:
+	case schema.CauseArchived:
 		return "the time before " + r.Season().Before.Time().Format(time.RFC3339) + " has been archived, and nothing changes there any more"
-	case state.CauseTooLarge:
+	case schema.CauseTooLarge:
 		if req != nil && req.Op == Amend {
 			return "the booking would have too many slots, counting those that were worked; book its further shifts separately"
 		}
 		return "its result would be too large to store; send it in smaller parts"
-	case state.CauseFaulty:
+	case schema.CauseFaulty:
 		return "a fault in this release kept it from being decided, and it has changed nothing; please report that"
-	case state.CauseMalformed:
+	case schema.CauseMalformed:
 		return "the write is malformed"
-	case state.CauseNoRights:
+	case schema.CauseNoRights:
 		return "its token lacks the rights for " + asked(req)
-	case state.CauseNotOwner:
+	case schema.CauseNotOwner:
 		return "the booking is somebody else's; ask its owner, or a dispatcher"
-	case state.CauseIfOwn:
+	case schema.CauseIfOwn:
 		return "the booking had not arrived, so this holds only if it was made under the same name"
-	case state.CauseCancelsAhead:
+	case schema.CauseCancelsAhead:
 		return "the booking had not arrived, and too many others had cancelled it already; cancel it again once it has"
-	case state.CauseTokenRevoked:
+	case schema.CauseTokenRevoked:
 		return "the token that it was made with has been revoked; make it anew with another token"
-	case state.CauseReplicaRevoked:
+	case schema.CauseReplicaRevoked:
 		return "the replica that accepted it has been revoked; make it anew at another replica"
 	}
 	return "the cause is " + res.Cause.String() + ", which this release doesn't know"
 }
 
 // explainWorked says what an edit has left as it was because it is over, where the result's slots don't show that.
-func explainWorked(r state.Reader, res *state.Result) string {
+func explainWorked(r state.Reader, res *schema.Result) string {
 	const remedy = "; to correct the record, use rewrite"
 	if from := res.LabelsFrom(); from > max(r.Season().Before, 1) {
 		return "the hours before " + from.Time().Format(time.RFC3339) + " stay with the former owner, crew and incident" + remedy
 	}
-	if len(res.Effects) > 0 && res.Outcome == state.Applied {
-		if e := &res.Effects[0]; editsRow(e) && e.Status != state.StatusActive && len(e.Slots) > 0 {
-			return "the booking keeps the hours before " + state.EndOf(e.Slots).Time().Format(time.RFC3339) + ", which are over" + remedy
+	if len(res.Effects) > 0 && res.Outcome == schema.Applied {
+		if e := &res.Effects[0]; editsRow(e) && e.Status != schema.StatusActive && len(e.Slots) > 0 {
+			return "the booking keeps the hours before " + schema.EndOf(e.Slots).Time().Format(time.RFC3339) + ", which are over" + remedy
 		}
 	}
 	return ""
 }
 
 // explainPlan is for a plan that was rejected. It names the first step that failed, if the cause is a step's.
-func explainPlan(r state.Reader, req *Request, res *state.Result) string {
-	failure := &state.Result{Outcome: state.Rejected, Cause: res.Cause}
+func explainPlan(r state.Reader, req *Request, res *schema.Result) string {
+	failure := &schema.Result{Outcome: schema.Rejected, Cause: res.Cause}
 	switch res.Cause {
-	case state.CauseUnmet, state.CauseTooLarge, state.CauseFaulty, state.CauseArchived, state.CauseNoRights, state.CauseTokenRevoked, state.CauseReplicaRevoked:
+	case schema.CauseUnmet, schema.CauseTooLarge, schema.CauseFaulty, schema.CauseArchived, schema.CauseNoRights, schema.CauseTokenRevoked, schema.CauseReplicaRevoked:
 		return Explain(r, "", req, failure)
-	case state.CauseTooCostly:
+	case schema.CauseTooCostly:
 		return "no alternative could take effect, and one ran out of work (use fewer or smaller searches, or shorter windows in units)"
 	}
 	steps := res.Steps()
@@ -172,18 +174,18 @@ func explainPlan(r state.Reader, req *Request, res *state.Result) string {
 	return "no alternative could take effect; step " + steps[i].ID + ": " + Explain(r, steps[i].ID, step, failure)
 }
 
-var breachWords = map[state.Cause]string{
-	state.CauseDiverted:       "a dispatcher diverted the slot",
-	state.CauseReleased:       "the hold had been released",
-	state.CauseSameSite:       "another write of the same site came first",
-	state.CauseEdited:         "somebody edited the booking",
-	state.CauseGap:            "the hold was not yet in force when the slot was taken",
-	state.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
-	state.CauseFilled:         "its request was filled elsewhere first",
-	state.CauseArchived:       "its time had been archived",
-	state.CausePast:           "the clock of its replica was wrong, or the booking had changed hands",
-	state.CauseTokenRevoked:   "its token was revoked",
-	state.CauseReplicaRevoked: "its replica was revoked",
+var breachWords = map[schema.Cause]string{
+	schema.CauseDiverted:       "a dispatcher diverted the slot",
+	schema.CauseReleased:       "the hold had been released",
+	schema.CauseSameSite:       "another write of the same site came first",
+	schema.CauseEdited:         "somebody edited the booking",
+	schema.CauseGap:            "the hold was not yet in force when the slot was taken",
+	schema.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
+	schema.CauseFilled:         "its request was filled elsewhere first",
+	schema.CauseArchived:       "its time had been archived",
+	schema.CausePast:           "the clock of its replica was wrong, or the booking had changed hands",
+	schema.CauseTokenRevoked:   "its token was revoked",
+	schema.CauseReplicaRevoked: "its replica was revoked",
 }
 
 func asked(req *Request) string {
@@ -191,37 +193,37 @@ func asked(req *Request) string {
 		return "this operation"
 	}
 	least, field := req.LeastRights()
-	if req.By.Rights != state.Track && least == state.Crew && (req.Op == Book || req.Op == Plan) {
+	if req.By.Rights != schema.Track && least == schema.Crew && (req.Op == Book || req.Op == Plan) {
 		return "a request that is another name's id, before any write has that id; ask a dispatcher"
 	}
 	return field
 }
 
 // explainResource is for a move, a service window or a hold that can't have its resource.
-func explainResource(r state.Reader, req *Request, cause state.Cause) string {
+func explainResource(r state.Reader, req *Request, cause schema.Cause) string {
 	resource := req.Resource.ID
 	if req.Op == PutHold {
 		resource, _ = obstacleToHold(r, req.Hold)
 	}
-	if cause == state.CauseUnknownResource {
+	if cause == schema.CauseUnknownResource {
 		return cmp.Or(resource, "a resource") + " is not in the fleet"
 	}
 	return cmp.Or(resource, "a resource") + " is in another site's hold at that time"
 }
 
-func explainNeed(r state.Reader, id string, req *Request, res *state.Result) string {
+func explainNeed(r state.Reader, id string, req *Request, res *schema.Result) string {
 	need, needs := &Need{}, max(len(res.Slots()), int(res.Need)+1)
 	if req != nil && int(res.Need) < len(req.Needs) {
 		need, needs, id = &req.Needs[res.Need], len(req.Needs), cmp.Or(req.Booking, id)
 	}
 	wanted := cmp.Or(need.Resource, "the wanted resource")
-	var incident *state.Point
+	var incident *geo.Point
 	if req != nil {
 		incident = req.incidentPlace(r)
 	}
 	var reason string
 	switch res.Cause {
-	case state.CauseHeld:
+	case schema.CauseHeld:
 		reason = wanted + " was held by another booking"
 		for _, h := range r.Claims(need.Resource, need.Window, NeedsMax+1) {
 			if h.Booking != id {
@@ -229,30 +231,30 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 				break
 			}
 		}
-	case state.CauseOutOfService:
+	case schema.CauseOutOfService:
 		reason = wanted + " is out of service"
-	case state.CauseUnknownResource:
+	case schema.CauseUnknownResource:
 		reason = wanted + " is not in the fleet"
-	case state.CauseOwnNeed:
+	case schema.CauseOwnNeed:
 		reason = wanted + " is taken by an earlier need of this booking"
-	case state.CauseOnHold:
+	case schema.CauseOnHold:
 		reason = wanted + " was on hold"
 		if holds := r.HoldsOn(need.Resource, need.Window); len(holds) > 0 {
 			reason = wanted + " is on hold for " + holds[0].Site + ", by " + holds[0].ID
 		}
-	case state.CauseOverLimit:
+	case schema.CauseOverLimit:
 		reason = explainLimit(r, id, need, incident)
-	case state.CauseOwnHold:
+	case schema.CauseOwnHold:
 		reason = "this site is cut off, so a choice inside its hold came before " + wanted
-	case state.CausePast:
-		if res.Outcome == state.Booked && res.Booking() != "" {
+	case schema.CausePast:
+		if res.Outcome == schema.Booked && res.Booking() != "" {
 			reason = "the time that is over stays as it was worked; to correct the record, use rewrite"
 			break
 		} else if req != nil && req.Op == Amend && len(need.Else) == 0 {
 			return "that time is over, and stays as it was worked; to correct the record, use rewrite"
 		}
 		return "the wanted resource could not be had, and no other can be booked for time that is over"
-	case state.CauseTooCostly:
+	case schema.CauseTooCostly:
 		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"
 	default:
 		if reason = "the first search found nothing free"; len(need.Else) > 0 && need.Else[0].Kind != "" && !r.HasKind(need.Else[0].Kind) {
@@ -261,7 +263,7 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 			reason = "the incident is not registered, so the search has no place to measure from (register it, or give near)"
 		}
 	}
-	if res.Outcome == state.Rejected && len(need.Else) > 0 {
+	if res.Outcome == schema.Rejected && len(need.Else) > 0 {
 		reason += ", and no fallback worked"
 	}
 	if needs > 1 {

@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/changes"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // The fields that were added after an operation's release are attributes at the end of a request's row; see level.go. These are their tags.
@@ -82,10 +82,10 @@ var addedTags = [...]uint8{
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
 func (r *Request) appendAttributes(b []byte) []byte {
-	others := state.ReadRow(r.Attributes)
+	others := schema.ReadRow(r.Attributes)
 	for _, tag := range addedTags {
 		for others.Rest() != "" && others.Rest()[0] < tag {
-			b = state.AppendAttribute(b, others.Byte(), others.Text())
+			b = schema.AppendAttribute(b, others.Byte(), others.Text())
 		}
 		b = r.appendAttribute(b, tag)
 	}
@@ -97,9 +97,9 @@ func (r *Request) appendAttribute(b []byte, tag uint8) []byte {
 	if (tag == tagShown || tag == tagRest || tag == tagCode || tag == tagSpelt) && r.isShownInFull() {
 		return b
 	}
-	row, start := state.BeginText(append(b, tag))
+	row, start := schema.BeginText(append(b, tag))
 	if row = r.appendField(row, tag); len(row) > start || tag == tagShown && r.Shown.Known {
-		return state.EndText(row, start)
+		return schema.EndText(row, start)
 	}
 	return row[:len(b)]
 }
@@ -118,7 +118,7 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 		}
 	case tagDivert:
 		for _, name := range r.Divert {
-			b = state.AppendText(b, name)
+			b = schema.AppendText(b, name)
 		}
 	case tagFor:
 		return append(b, r.For...)
@@ -126,7 +126,7 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 		b = appendUnlessZero(b, byte(r.Sets))
 		for i, label := range r.labels() {
 			if r.Sets&(CrewPart<<i) != 0 {
-				b = state.AppendText(b, *label)
+				b = schema.AppendText(b, *label)
 			}
 		}
 	case tagNumber:
@@ -171,7 +171,7 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 	case tag == tagAgain && r.Ticketed:
 		return r.appendAgain(b)
 	case tag == tagLines && len(r.Lines) > 0:
-		return state.AppendLines(b, r.Lines)
+		return schema.AppendLines(b, r.Lines)
 	case tag == tagReplaces && !r.Replaces.IsZero():
 		return r.Replaces.Append(b)
 	case tag == tagAnswerOf && r.AnswerOf.Seq != 0:
@@ -189,9 +189,9 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 	case tag == tagRewrite:
 		return r.appendRewrite(b)
 	case tag == tagInFull && r.isShownInFull():
-		return r.appendInFull(state.AppendText(b, r.Shown.Code))
+		return r.appendInFull(schema.AppendText(b, r.Shown.Code))
 	case tag == tagUnsettled && len(r.Shown.Unsettled) > 0:
-		return state.AppendSlots(b, r.Shown.Unsettled)
+		return schema.AppendSlots(b, r.Shown.Unsettled)
 	case tag == tagPlaces:
 		return r.appendPlaces(b)
 	case tag == tagStepsShown:
@@ -227,7 +227,7 @@ func flagIf(set bool, flag byte) byte {
 // level or a lower one, or have the one further tag. A hint that makes no sense stays there, and is ignored.
 func (r *Request) readAttributes(level release.Level, also uint8) error {
 	var others []byte
-	for in := state.ReadRow(r.Attributes); in.Rest() != ""; {
+	for in := schema.ReadRow(r.Attributes); in.Rest() != ""; {
 		tag, value := in.Byte(), in.Text()
 		known := (fieldLevels[tag] <= level || tag == also) && slices.Contains(addedTags[:], tag)
 		if known && r.readField(tag, value) {
@@ -235,7 +235,7 @@ func (r *Request) readAttributes(level release.Level, also uint8) error {
 		} else if known && tag < ReplicaTagsFrom {
 			return errBody
 		}
-		others = state.AppendAttribute(others, tag, value)
+		others = schema.AppendAttribute(others, tag, value)
 	}
 	if r.Attributes = string(others); level < PastLevel && r.namesManySlots() {
 		return errBody // an earlier release could read neither its result nor its columns
@@ -247,7 +247,7 @@ func (r *Request) readAttributes(level release.Level, also uint8) error {
 
 // readField accepts only what appendField makes.
 func (r *Request) readField(tag uint8, value string) (sound bool) {
-	in := state.ReadRow(value)
+	in := schema.ReadRow(value)
 	switch tag {
 	case tagNote:
 		r.WriteNote = value
@@ -289,7 +289,7 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 		r.AtIncident = true
 		return value == "\x01" && r.Op.books()
 	case tagAttributes:
-		r.Describes, r.Resource.Attributes = in.Byte() == 1, state.Attributes(in.Rest())
+		r.Describes, r.Resource.Attributes = in.Byte() == 1, schema.Attributes(in.Rest())
 		return r.Describes && r.Op == Put && r.Resource.Attributes.IsSound()
 	case tagWishes:
 		wishes := in.Count(wishAll)
@@ -305,7 +305,7 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 
 // readHint is readField for what the accepting replica adds. It changes nothing unless the value is sound.
 func (r *Request) readHint(tag uint8, value string) bool {
-	in := state.ReadRow(value)
+	in := schema.ReadRow(value)
 	switch tag {
 	case tagShown:
 		return r.Op.shows() && r.readShown(&in)
@@ -321,7 +321,7 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		at := in.Uint32()
 		return setIf(&r.Accepted, at, in.Done() && at != 0)
 	case tagRefusal:
-		s := Shown{Known: true, Slots: r.Shown.Slots, Stands: true, Cause: state.Cause(in.Byte()), Need: in.Byte()}
+		s := Shown{Known: true, Slots: r.Shown.Slots, Stands: true, Cause: schema.Cause(in.Byte()), Need: in.Byte()}
 		refused := (r.Op.books() || r.Op == Plan) && r.Shown.Known && len(s.Slots) == 0
 		return setIf(&r.Shown, s, in.Done() && refused && mayStand(s.Cause) && int(s.Need) < max(len(r.Needs), len(r.Steps), 1))
 	case tagCode:
@@ -333,7 +333,7 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		scope := changes.ReadScope(&in)
 		return setIf(&r.Replaces, scope, in.Done() && !scope.IsZero() && r.Op.shows())
 	case tagAnswerOf:
-		name := state.Position{Stream: in.Uint64(), Seq: in.Uint64()}
+		name := schema.Position{Stream: in.Uint64(), Seq: in.Uint64()}
 		return setIf(&r.AnswerOf, name, in.Done() && name.Seq != 0 && r.Op.shows())
 	case tagView:
 		flags := in.Count(viewAll)
@@ -350,8 +350,8 @@ func (r *Request) readHint(tag uint8, value string) bool {
 	case tagStreams:
 		return setIf(&r.Streams, value, len(value) <= 2*sessionStreamsMax)
 	case tagMade:
-		made := state.Minute(in.Uint32())
-		return setIf(&r.Made, made, in.Done() && made != 0 && made <= state.MinuteMax && r.Op.shows())
+		made := schema.Minute(in.Uint32())
+		return setIf(&r.Made, made, in.Done() && made != 0 && made <= schema.MinuteMax && r.Op.shows())
 	case tagRewrite:
 		return r.readRewrite(value)
 	case tagInFull:

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -12,14 +13,14 @@ func TestACampLetsAnAmendOutliveALostBookOfAnArchivedSeason(t *testing.T) {
 	rival, amend := asking("", "A", "A"), during(nextWeek, asking("a:1", "B", "B"))
 	rival.By, amend.Keep = dispatcher, true
 	s.write(s, "d:1", rival)
-	equal(t, "the book", s.write(s, "a:1", asking("", "A", "A")).Outcome, state.Rejected)
+	equal(t, "the book", s.write(s, "a:1", asking("", "A", "A")).Outcome, schema.Rejected)
 	camp, waiting := s.forgetful(1000).Overlay(), s.accept("a:2", amend)
-	outcomeIn := func(view state.Reader) state.Outcome {
+	outcomeIn := func(view state.Reader) schema.Outcome {
 		result, _ := s.rules.Decide(view, waiting)
-		return state.OutcomeOf(result)
+		return schema.OutcomeOf(result)
 	}
-	equal(t, "the amend at a voter", outcomeIn(s.Overlay()), state.Booked)
-	equal(t, "the amend at a camp", outcomeIn(camp), state.Booked)
+	equal(t, "the amend at a voter", outcomeIn(s.Overlay()), schema.Booked)
+	equal(t, "the amend at a camp", outcomeIn(camp), schema.Booked)
 }
 
 // A result brings a forgotten row back with its owner's notice, but not with that of an earlier owner.
@@ -39,8 +40,8 @@ func TestACampCannotDescribeTheChangeOfAFormerOwner(t *testing.T) {
 	equal(t, "the row is back", back, true)
 
 	w = pending("a:2", wants("B2000-2060").of("a:1"))
-	ofCrew := state.Filter{Labels: state.Labels{Owner: ana.Name, Crew: "Engine 41"}, Window: state.Window{Start: 1000, End: state.MinuteMax}}
-	for want, view := range map[state.ChangeKind]*state.Overlay{state.Lost: f.Overlay(), state.Archived: camp.Overlay()} {
+	ofCrew := state.Filter{Labels: schema.Labels{Owner: ana.Name, Crew: "Engine 41"}, Window: schema.Window{Start: 1000, End: schema.MinuteMax}}
+	for want, view := range map[schema.ChangeKind]*state.Overlay{schema.Lost: f.Overlay(), schema.Archived: camp.Overlay()} {
 		result, _ := f.rules.Decide(view, w)
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
 		equal(t, "the crew's changes of the kind "+want.String(), view.Changes(ofCrew, 0, state.Cursor{}, 0).Counts[want], 1)
@@ -72,7 +73,7 @@ func TestABookForAnotherUnderAForgottenIDIsListedForTheBookingsCrew(t *testing.T
 	camp := f.leave("camp")
 	camp.view = f.forgetful(1000).Overlay()
 	camp.send("d:1", forCrew("Hotshots 7", "A2000-2060"), "pending")
-	ofCrew := state.Filter{Labels: state.Labels{Crew: "Engine 41"}, Window: state.Window{Start: 1000, End: state.MinuteMax}}
+	ofCrew := state.Filter{Labels: schema.Labels{Crew: "Engine 41"}, Window: schema.Window{Start: 1000, End: schema.MinuteMax}}
 	equal(t, "the crew's changes at the camp", len(listOf(camp.view, ofCrew, 0)), 1)
 }
 
@@ -84,7 +85,7 @@ func TestAPendingRetryOfABookThatWasMovedIntoArchivedTimeIsListed(t *testing.T) 
 	f.do("a:2", wants("A60-120").of("a:1"), "booked A60-120")
 	f.forgetful(1000)
 	book.Pend(f.Overlay())
-	equal(t, "the retry", f.pass(f.accept("a:1", book)).Outcome, state.Duplicate)
+	equal(t, "the retry", f.pass(f.accept("a:1", book)).Outcome, schema.Duplicate)
 	equal(t, "the changes in open time", len(changesFrom(f.Tables, 2000)), 1)
 }
 
@@ -127,7 +128,7 @@ func TestACampLeavesToThePrimaryWhatTurnsOnAForgottenWrite(t *testing.T) {
 				{ID: "a:4", Request: wants("B2000-2060")},
 				{ID: "a:5", Alternative: 1, Request: wants("C2000-2060").of("a:1").with(func(r *Request) { r.IfVersion = "a:2" })},
 			}})
-			equal(f.T, "the kind of the change of a:1", changesOf(camp.view, ana)[0].Kind, state.Archived)
+			equal(f.T, "the kind of the change of a:1", changesOf(camp.view, ana)[0].Kind, schema.Archived)
 		},
 		"a request that is a forgotten book's id": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")

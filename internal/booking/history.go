@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -23,13 +24,13 @@ const workPerHistoryRead = 2000
 type pastWrite struct {
 	id  string
 	req *Request // nil if the primary lacks its body
-	res state.Result
+	res schema.Result
 }
 
 // left returns the row that the write has given a booking, if it has made or changed that.
-func (p *pastWrite) left(booking string) (row state.Row, changed bool) {
+func (p *pastWrite) left(booking string) (row schema.Row, changed bool) {
 	for i := range p.res.Effects {
-		if e := &p.res.Effects[i]; editsRow(e) && e.Status <= state.StatusDiverted && cmp.Or(e.Booking, p.id) == booking {
+		if e := &p.res.Effects[i]; editsRow(e) && e.Status <= schema.StatusDiverted && cmp.Or(e.Booking, p.id) == booking {
 			return e.Row(p.id, p.res.By), true
 		}
 	}
@@ -81,7 +82,7 @@ func (l *pastLog) amendTimes(r state.Reader) *amendTimes {
 }
 
 func (t *amendTimes) of(booking string) *atomic.Uint32 {
-	return &t.minutes[state.NameHash(booking)%uint32(len(t.minutes))]
+	return &t.minutes[schema.NameHash(booking)%uint32(len(t.minutes))]
 }
 
 // noteAmend is told of every amend with needs that is about to be committed.
@@ -93,10 +94,10 @@ func (l *pastLog) noteAmend(r state.Reader, req *Request) {
 }
 
 // mayBeAmendedAfter reports false only if no amend of a booking was made after some minute. That spares a backlog nearly all reading.
-func (l *pastLog) mayBeAmendedAfter(r state.Reader, booking string, made state.Minute) bool {
+func (l *pastLog) mayBeAmendedAfter(r state.Reader, booking string, made schema.Minute) bool {
 	book, _ := r.Lookup(booking)
 	unnoted := func(commit uint64) bool { return book.Commit < commit && commit < l.amended.since }
-	return l.amended == nil || state.Minute(l.amended.of(booking).Load()) > made || slices.ContainsFunc(r.History(booking), unnoted)
+	return l.amended == nil || schema.Minute(l.amended.of(booking).Load()) > made || slices.ContainsFunc(r.History(booking), unnoted)
 }
 
 // readCommit decodes the write of a commit, or else its steps, and keeps them for the rest of the write at hand.
@@ -111,12 +112,12 @@ func (l *pastLog) readCommit(commit uint64) (writes []pastWrite) {
 		}
 		if hasBody && req != nil {
 			p.req, req.Site = req, cmp.Or(p.res.Site(), req.Site)
-			req.timing = timing{keepsPast: true, final: p.res.At != 0, moment: state.Minute(p.res.At / 60), orderID: orderID(id, part)}
+			req.timing = timing{keepsPast: true, final: p.res.At != 0, moment: schema.Minute(p.res.At / 60), orderID: orderID(id, part)}
 			setIf(&req.late, req.moment, req.wasRefused())
 		}
 		writes = append(writes, p)
 	}
-	steps := state.StepsOf(result)
+	steps := schema.StepsOf(result)
 	for i, s := range steps {
 		var req *Request
 		if i < len(whole.Steps) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -17,22 +18,22 @@ func (r *Request) roams() bool { return r.Shown.Pending && r.keepsPast }
 
 // mayTake returns the slots of its site's holds that a request could get at its commit, whatever a view gives it.
 // For a search that is one slot with the choice state.AnyUnit.
-func (r *Request) mayTake(view state.Reader) (slots []state.Slot) {
+func (r *Request) mayTake(view state.Reader) (slots []schema.Slot) {
 	m := merge{reader: view, req: r}
 	if !r.roams() {
-		return slices.DeleteFunc(slices.Clone(r.Shown.Slots), func(s state.Slot) bool { return !m.meetsOwnHold(s) })
+		return slices.DeleteFunc(slices.Clone(r.Shown.Slots), func(s schema.Slot) bool { return !m.meetsOwnHold(s) })
 	}
 	for i := range r.Needs {
 		n := &r.Needs[i]
 		for choice := range len(n.Else) + 1 {
 			f := n.Fallback(choice)
-			s := state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: n.span(f)}
+			s := schema.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: n.span(f)}
 			if !f.Searches() {
 				if m.meetsOwnHold(s) {
 					slots = append(slots, s)
 				}
 			} else if holds := ownHolds(view, r.Site, s.Window); len(holds) > 0 {
-				s.Resource, s.Choice = holds[0].Resources[0], state.AnyUnit
+				s.Resource, s.Choice = holds[0].Resources[0], schema.AnyUnit
 				slots = append(slots, s)
 			}
 		}
@@ -41,15 +42,15 @@ func (r *Request) mayTake(view state.Reader) (slots []state.Slot) {
 }
 
 // span returns a window that has all those which a fallback tries.
-func (n *Need) span(f *Fallback) state.Window {
+func (n *Need) span(f *Fallback) schema.Window {
 	first, last := int64(f.Shift), int64(f.Shift)*int64(f.steps())
-	shifted := func(m state.Minute, by int64) state.Minute {
-		return state.Minute(min(max(int64(m)+by, 0), int64(state.MinuteMax)))
+	shifted := func(m schema.Minute, by int64) schema.Minute {
+		return schema.Minute(min(max(int64(m)+by, 0), int64(schema.MinuteMax)))
 	}
-	return state.Window{Start: shifted(n.Start, min(first, last)), End: shifted(n.End, max(first, last))}
+	return schema.Window{Start: shifted(n.Start, min(first, last)), End: shifted(n.End, max(first, last))}
 }
 
-func ownHolds(r state.Reader, site string, w state.Window) []*state.Hold {
+func ownHolds(r state.Reader, site string, w schema.Window) []*state.Hold {
 	return slices.DeleteFunc(r.Holds(), func(h *state.Hold) bool { return h.Site != site || !h.Overlaps(w) })
 }
 
@@ -58,7 +59,7 @@ func ownHolds(r state.Reader, site string, w state.Window) []*state.Hold {
 func coveredInTheWay(view state.Reader, id string, req *Request) string {
 	for _, s := range req.mayTake(view) {
 		units := []string{s.Resource}
-		if s.Choice == state.AnyUnit {
+		if s.Choice == schema.AnyUnit {
 			for _, h := range ownHolds(view, req.Site, s.Window) {
 				units = append(units, h.Resources...)
 			}
@@ -80,7 +81,7 @@ func (b *Backlog) coveredEarlier(id string, req *Request) string {
 		unit := sumOf(s.Resource)
 		for _, stream := range slices.Sorted(maps.Keys(b.Index.streams)) {
 			for _, c := range b.Index.streams[stream].covers {
-				if !c.Overlaps(s.Window) || c.unit != unit && s.Choice != state.AnyUnit {
+				if !c.Overlaps(s.Window) || c.unit != unit && s.Choice != schema.AnyUnit {
 					continue
 				}
 				var covered Request
@@ -95,14 +96,14 @@ func (b *Backlog) coveredEarlier(id string, req *Request) string {
 
 // decideRefused decides a write that was shown a refusal. It can't enter its site's hold, but that is not the cause
 // to report if it would fail there too: its crew would give up the one unit that it can have.
-func (rs *Rules) decideRefused(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
-	if work = rs.decide(r, w, req, res); res.Outcome != state.Rejected || res.Cause != state.CauseOnHold {
+func (rs *Rules) decideRefused(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
+	if work = rs.decide(r, w, req, res); res.Outcome != schema.Rejected || res.Cause != schema.CauseOnHold {
 		return work
 	}
-	open, failed := state.Result{Outcome: state.Rejected, By: res.By, At: res.At}, req.failed
+	open, failed := schema.Result{Outcome: schema.Rejected, By: res.By, At: res.At}, req.failed
 	rs.merge.offer.choosing = true
 	work += rs.decide(r, w, req, &open)
-	if rs.merge.offer.choosing = false; open.Outcome == state.Rejected && mayStand(open.Cause) {
+	if rs.merge.offer.choosing = false; open.Outcome == schema.Rejected && mayStand(open.Cause) {
 		res.Cause, res.Need = open.Cause, open.Need
 	} else {
 		req.failed = failed

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // pend has the camp accept a write without an answer.
@@ -43,16 +43,16 @@ func TestARefusalNamesTheUnitThatIsTaken(t *testing.T) {
 	a.blind("both", both, "rejected")
 	e, _ := a.commit(t, a.backlog[0])
 	res := decoded(t, e.result)
-	equal(t, "the cause and the need", []any{res.Cause, res.Need}, []any{state.CauseHeld, uint8(1)})
+	equal(t, "the cause and the need", []any{res.Cause, res.Need}, []any{schema.CauseHeld, uint8(1)})
 }
 
 func TestAnUrgentWriteDoesNotPassACoverOfTheSlotThatItsTicketShows(t *testing.T) {
 	a := newAbsence(t)
 	a.blind("covered", wanting("A", 100), "booked A, covered")
-	for start, queues := range map[state.Minute]bool{100: true, 200: false} {
+	for start, queues := range map[schema.Minute]bool{100: true, 200: false} {
 		r := wanting("A", start)
 		r.Site, r.Accepted, r.Ticketed = "camp", 1, true
-		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+		r.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
 		b := Backlog{Committed: a.Tables, Tentative: a.view, Whole: true, Writes: newPlainBacklog(), Index: new(BacklogIndex)}
 		if _, why := a.rules.AsUrgent(&b, "h7:1", &r); (why != "") != queues {
 			t.Errorf("for minute %d it queues because %q", start, why)
@@ -71,10 +71,10 @@ func TestAnUrgentWriteDoesNotPassACoverOfTimeThatWasGivenBackSince(t *testing.T)
 		waiting.add(w.Stream, w.ID, w.Body)
 	}
 	index := new(BacklogIndex)
-	queues := func(id, unit string, start state.Minute) bool {
+	queues := func(id, unit string, start schema.Minute) bool {
 		r := wanting(unit, start)
 		r.Site, r.Accepted = "camp", 1
-		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: unit, Window: r.Needs[0].Window}}}
+		r.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: unit, Window: r.Needs[0].Window}}}
 		b := Backlog{Committed: a.Tables, Tentative: a.view, Whole: true, Writes: waiting, Index: index}
 		_, why := a.rules.AsUrgent(&b, id, &r)
 		return why != ""

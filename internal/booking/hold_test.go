@@ -8,6 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -21,11 +23,11 @@ type absence struct {
 }
 
 func holdFor(site string, always bool, resources ...string) Request {
-	return Request{Op: PutHold, By: dispatcher, Hold: &state.HoldTerms{ID: "ridge", Site: site, Resources: resources, Window: state.Window{End: 1000}, Always: always}}
+	return Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{ID: "ridge", Site: site, Resources: resources, Window: schema.Window{End: 1000}, Always: always}}
 }
 
-func wanting(resource string, start state.Minute, otherwise ...string) Request {
-	n := Need{Resource: resource, Window: state.Window{Start: start, End: start + 60}}
+func wanting(resource string, start schema.Minute, otherwise ...string) Request {
+	n := Need{Resource: resource, Window: schema.Window{Start: start, End: start + 60}}
 	for _, id := range otherwise {
 		n.Else = append(n.Else, Fallback{Resource: id})
 	}
@@ -44,7 +46,7 @@ func newAbsence(t *testing.T) *absence {
 		a.write(t, id, putAt(id, 44, -121))
 	}
 	old := wanting("A", 0)
-	old.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: old.Needs[0].Window}}}
+	old.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: "A", Window: old.Needs[0].Window}}}
 	a.write(t, "old", old)
 	hold := holdFor("camp", false, "A", "B")
 	hold.Secret = "sixteen of these"
@@ -55,18 +57,18 @@ func newAbsence(t *testing.T) *absence {
 
 func (a *absence) engage(inForce bool) {
 	h := a.Hold("ridge")
-	by := state.Author{Name: "voter", Rights: state.Admin}
-	a.write(a.t, fmt.Sprint("switch:", a.commits), Request{Op: SwitchHold, By: by, Hold: &state.HoldTerms{ID: h.ID}, IfVersion: h.Version, InForce: inForce})
+	by := schema.Author{Name: "voter", Rights: schema.Admin}
+	a.write(a.t, fmt.Sprint("switch:", a.commits), Request{Op: SwitchHold, By: by, Hold: &schema.HoldTerms{ID: h.ID}, IfVersion: h.Version, InForce: inForce})
 }
 
-func brief(res *state.Result) string {
+func brief(res *schema.Result) string {
 	words := res.Outcome.String()
 	for _, s := range res.Slots() {
 		words += " " + s.Resource
 	}
 	if res.CoveredBy() != "" {
 		words += ", covered"
-	} else if res.Breach() != state.CauseNone {
+	} else if res.Breach() != schema.CauseNone {
 		words += ", " + res.Breach().String()
 	}
 	return words
@@ -185,7 +187,7 @@ func TestACoverRestsOnNoTimeBeforeItsHold(t *testing.T) {
 	a.blind("shifted", shifted, "booked A")
 	a.blind("moved", amending("old", wanting("B", 300)), "booked B")
 	a.blind("within", wanting("B", 100), "booked B, covered")
-	a.atOffice("archive", Request{Op: Archive, By: state.Author{Rights: state.Admin}, Before: 100}, "applied")
+	a.atOffice("archive", Request{Op: Archive, By: schema.Author{Rights: schema.Admin}, Before: 100}, "applied")
 	a.returns("rejected", "rejected", "booked B")
 }
 
@@ -199,7 +201,7 @@ func TestACoverAllowsForAWriteWhoseIDLooksTaken(t *testing.T) {
 		w := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: seq}, ID: id, Body: oldBody(r.Encode(), "camp", nil)}
 		a.view.Apply(8, seq, id, a.rules.Repeat(a.view, w, same, nil))
 	}
-	r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window, Choice: 1}}}
+	r.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: "A", Window: r.Needs[0].Window, Choice: 1}}}
 	second(1, "twice", r, true)
 	second(2, "contested", Request{Op: Cancel, By: dispatcher, Booking: "old"}, false)
 	a.reach = CutOff
@@ -212,7 +214,7 @@ func TestABrokenCoverNamesItsCause(t *testing.T) {
 	for want, meanwhile := range map[string]func(*absence){
 		"booked A": func(a *absence) {
 			a.engage(true)
-			a.atOffice("down", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: state.Window{End: 500}}, "applied")
+			a.atOffice("down", Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: schema.Window{End: 500}}, "applied")
 			a.atOffice("rival", wanting("B", 100), "rejected")
 		},
 		"rejected, gap": func(a *absence) {
@@ -238,11 +240,11 @@ func TestABrokenCoverNamesItsCause(t *testing.T) {
 		"rejected, same_site": func(a *absence) {
 			a.engage(true)
 			r := wanting("A", 100)
-			r.Site, r.Shown = "camp", Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+			r.Site, r.Shown = "camp", Shown{Known: true, Slots: []schema.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
 			a.commit(a.t, &bayou.Write{Name: next(a, 8), ID: "unseen", Body: r.Encode()})
 		},
 		"rejected, token_revoked": func(a *absence) {
-			a.atOffice("revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}}, "applied")
+			a.atOffice("revoke", Request{Op: Revoke, By: schema.Author{Rights: schema.Admin}, Revocation: schema.Revocation{Name: dispatcher.Name, Before: 1 << 31}}, "applied")
 		},
 	} {
 		t.Run(want, func(t *testing.T) {
@@ -270,7 +272,7 @@ func TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing(t *testing.T) {
 func TestABreachBlamesNobodyWithoutProof(t *testing.T) {
 	a := newAbsence(t)
 	for i, r := range []Request{wanting("A", 0), amending("never:1", wanting("B", 600))} {
-		slots := []state.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}
+		slots := []schema.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}
 		r.Site, r.Shown = "camp", Shown{Known: true, Slots: slots, Cover: Cover{"ridge", a.Hold("ridge").Opened}}
 		a.backlog = append(a.backlog, &bayou.Write{Name: bayou.Name{Stream: 7, Seq: uint64(i + 1)}, ID: fmt.Sprint("claim:", i), Body: r.Encode()})
 	}
@@ -291,8 +293,8 @@ func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
 		e := entry{covered, a.rules.Repeat(a.Tables, covered, true, func() string { return first })}
 		e.applyTo(t, a.Tables, a.commits)
 		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
-		changes := a.Changes(state.Filter{Window: state.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes
-		if len(changes) != 1 || changes[0].Kind != state.Lost || changes[0].Cause != state.CauseRetried {
+		changes := a.Changes(state.Filter{Window: schema.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes
+		if len(changes) != 1 || changes[0].Kind != schema.Lost || changes[0].Cause != schema.CauseRetried {
 			t.Errorf("after a copy that was shown %+v, the changes are %+v", shown, changes)
 		}
 	}
@@ -303,12 +305,12 @@ func levelTwoRequests() []Request {
 	rich := wanting("R1", 60, "R2")
 	rich.Needs[0].Else = append(rich.Needs[0].Else, Fallback{Kind: "tender", WithinM: 9000, Shift: -15, Until: -60})
 	rich.WriteNote, rich.Divert, rich.Keep, rich.SkipHold = "why", []string{"a:1", "ridge"}, true, true
-	rich.Shown = Shown{Known: true, Cause: state.CauseHeld, Cover: Cover{"ridge", 7}, Slots: []state.Slot{{Resource: "R3", Window: state.Window{Start: 15, End: 75}, Choice: 2}}}
+	rich.Shown = Shown{Known: true, Cause: schema.CauseHeld, Cover: Cover{"ridge", 7}, Slots: []schema.Slot{{Resource: "R3", Window: schema.Window{Start: 15, End: 75}, Choice: 2}}}
 	return []Request{
 		rich, holdFor("camp", true, "R1", "R2"), holdFor("", false),
-		{Op: SwitchHold, By: dispatcher, Hold: &state.HoldTerms{ID: "ridge"}, IfVersion: "a:1", InForce: true},
-		{Op: Move, By: dispatcher, Resource: state.Resource{ID: "R1", At: state.PointAt(44, -121)}},
-		{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "R1"}, Window: state.Window{End: 90}, WriteNote: "brakes"},
+		{Op: SwitchHold, By: dispatcher, Hold: &schema.HoldTerms{ID: "ridge"}, IfVersion: "a:1", InForce: true},
+		{Op: Move, By: dispatcher, Resource: schema.Resource{ID: "R1", At: geo.PointAt(44, -121)}},
+		{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "R1"}, Window: schema.Window{End: 90}, WriteNote: "brakes"},
 	}
 }
 
@@ -328,9 +330,9 @@ func TestARevokedAuthorIsOfferedWhatAReplayGives(t *testing.T) {
 	a := newAbsence(t)
 	a.write(t, "end", holdFor("camp", false))
 	early := amending("new", wanting("C", 0)) // which leaves a notice under the id of the book
-	early.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "C", Window: early.Needs[0].Window}}}
+	early.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: "C", Window: early.Needs[0].Window}}}
 	a.atOffice("early", early, "rejected")
-	a.write(t, "revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}})
+	a.write(t, "revoke", Request{Op: Revoke, By: schema.Author{Rights: schema.Admin}, Revocation: schema.Revocation{Name: dispatcher.Name, Before: 1 << 31}})
 	a.view = a.Fork().Overlay()
 	a.blind("new", wanting("C", 0), "rejected")
 }
@@ -353,25 +355,25 @@ func TestHoldsThatAreOverLeaveRoomForOthers(t *testing.T) {
 	t.Parallel()
 	p := newPrimary()
 	p.write(t, "A", putAt("A", 44, -121))
-	put := func(n int, end, now state.Minute) *state.Result {
+	put := func(n int, end, now schema.Minute) *schema.Result {
 		r := holdFor("camp", true, "A")
 		r.Hold.ID, r.Hold.End = fmt.Sprint("hold-", n), end
 		p.rules.Tick(now.Time())
 		return p.write(t, fmt.Sprint("put:", p.commits), r)
 	}
 	for n := range HoldsMax {
-		equal(t, "outcome", put(n, 1000, 1).Outcome, state.Applied)
+		equal(t, "outcome", put(n, 1000, 1).Outcome, schema.Applied)
 	}
-	equal(t, "one too many", put(HoldsMax, 2000, 999).Cause, state.CauseTooMany)
-	equal(t, "a replacement", put(0, 1000, 999).Outcome, state.Applied)
+	equal(t, "one too many", put(HoldsMax, 2000, 999).Cause, schema.CauseTooMany)
+	equal(t, "a replacement", put(0, 1000, 999).Outcome, schema.Applied)
 	for n := range HoldsMax {
 		res := put(HoldsMax+n, 2000, 1000)
-		equal(t, "once those are over", res.Outcome, state.Applied)
+		equal(t, "once those are over", res.Outcome, schema.Applied)
 		equal(t, "revision", res.Revision(), Revision)
 	}
-	equal(t, "an old one with new time", put(0, 2000, 1000).Cause, state.CauseTooMany)
+	equal(t, "an old one with new time", put(0, 2000, 1000).Cause, schema.CauseTooMany)
 	for n := 2 * HoldsMax; n < HoldsKeptMax; n++ {
-		equal(t, "outcome", put(n, 1000, 2000).Outcome, state.Applied)
+		equal(t, "outcome", put(n, 1000, 2000).Outcome, schema.Applied)
 	}
-	equal(t, "one too many in all", put(HoldsKeptMax, 3000, 2000).Cause, state.CauseTooMany)
+	equal(t, "one too many in all", put(HoldsKeptMax, 3000, 2000).Cause, schema.CauseTooMany)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -18,12 +19,12 @@ const KeepersLevel release.Level = 4
 // A Keeping is what a put_hold or a switch_hold says of keepers.
 type Keeping struct {
 	Act    Act
-	Server bool           // the author is a server of the write's site; package origin has checked that
-	Named  []state.Keeper // others that are to be keepers
+	Server bool            // the author is a server of the write's site; package origin has checked that
+	Named  []schema.Keeper // others that are to be keepers
 
 	// These are for Answer.
-	Asked uint64           // the Since of the duty that it answers
-	After []state.Position // writes that must have committed, if its replica can't see that for itself
+	Asked uint64            // the Since of the duty that it answers
+	After []schema.Position // writes that must have committed, if its replica can't see that for itself
 }
 
 // An Act is what a replica does about a hold in its own name. It is zero in a voter's switch.
@@ -49,12 +50,12 @@ func (k *Keeping) append(b []byte) []byte {
 	if k.Act == 0 && len(k.Named) == 0 {
 		return b
 	}
-	b = state.AppendKeepers(append(b, byte(k.Act), flagIf(k.Server, 1)), k.Named)
-	return state.AppendPositions(binary.AppendUvarint(b, k.Asked), k.After)
+	b = schema.AppendKeepers(append(b, byte(k.Act), flagIf(k.Server, 1)), k.Named)
+	return schema.AppendPositions(binary.AppendUvarint(b, k.Asked), k.After)
 }
 
-func (r *Request) readKeeping(in *state.RowReader) bool {
-	k := Keeping{Act: Act(in.Count(int(Leave))), Server: in.Count(1) == 1, Named: in.Keepers(state.KeepersNamedMax), Asked: in.Uint64(), After: in.Positions(nil, BacklogTipsMax)}
+func (r *Request) readKeeping(in *schema.RowReader) bool {
+	k := Keeping{Act: Act(in.Count(int(Leave))), Server: in.Count(1) == 1, Named: in.Keepers(schema.KeepersNamedMax), Asked: in.Uint64(), After: in.Positions(nil, BacklogTipsMax)}
 	fits := r.Op == SwitchHold || r.Op == PutHold && k.Act == 0
 	return setIf(&r.Keeping, &k, in.Done() && fits && (k.Act != 0 || len(k.Named) > 0))
 }
@@ -69,28 +70,28 @@ func IsKeepersWrite(body string, server bool, site string) bool {
 }
 
 // LiveKeepers returns those of a hold that have not been revoked. The others' writes are rejected anyway.
-func LiveKeepers(r state.Reader, h *state.Hold) []state.Keeper {
-	return slices.DeleteFunc(slices.Clone(h.Keepers), func(k state.Keeper) bool { return k.IsRevoked(r.Bars) })
+func LiveKeepers(r state.Reader, h *state.Hold) []schema.Keeper {
+	return slices.DeleteFunc(slices.Clone(h.Keepers), func(k schema.Keeper) bool { return k.IsRevoked(r.Bars) })
 }
 
 // Servers returns the live keepers that are servers.
-func Servers(r state.Reader, h *state.Hold) []state.Keeper {
-	return slices.DeleteFunc(LiveKeepers(r, h), func(k state.Keeper) bool { return !k.Server })
+func Servers(r state.Reader, h *state.Hold) []schema.Keeper {
+	return slices.DeleteFunc(LiveKeepers(r, h), func(k schema.Keeper) bool { return !k.Server })
 }
 
 // Awaited returns the keepers without whose answers a hold stays in force.
-func Awaited(r state.Reader, h *state.Hold) []state.Keeper {
-	return slices.DeleteFunc(LiveKeepers(r, h), func(k state.Keeper) bool { return !h.InForce || k.Duty == state.HasAnswered })
+func Awaited(r state.Reader, h *state.Hold) []schema.Keeper {
+	return slices.DeleteFunc(LiveKeepers(r, h), func(k schema.Keeper) bool { return !h.InForce || k.Duty == schema.HasAnswered })
 }
 
 // nameKeepers adds the keepers that a put or a voter's switch names.
-func nameKeepers(req *Request, res *state.Result, server bool, duty state.Duty) {
+func nameKeepers(req *Request, res *schema.Result, server bool, duty schema.Duty) {
 	if req.Keeping != nil {
 		keep(res, req.Hold.ID, withDuty(req.Keeping.Named, server, duty))
 	}
 }
 
-func withDuty(keepers []state.Keeper, server bool, duty state.Duty) []state.Keeper {
+func withDuty(keepers []schema.Keeper, server bool, duty schema.Duty) []schema.Keeper {
 	keepers = slices.Clone(keepers)
 	for i := range keepers {
 		keepers[i].Server, keepers[i].Back, keepers[i].Duty = server, false, duty
@@ -98,65 +99,65 @@ func withDuty(keepers []state.Keeper, server bool, duty state.Duty) []state.Keep
 	return keepers
 }
 
-func keep(res *state.Result, hold string, changed []state.Keeper) {
-	e := res.Add(state.KeepHold)
-	e.Of, e.Note = hold, string(state.AppendKeepers(nil, changed))
+func keep(res *schema.Result, hold string, changed []schema.Keeper) {
+	e := res.Add(schema.KeepHold)
+	e.Of, e.Note = hold, string(schema.AppendKeepers(nil, changed))
 }
 
 // decideAct is for a hold that has the version which the write names.
-func decideAct(r state.Reader, h *state.Hold, req *Request, res *state.Result) {
+func decideAct(r state.Reader, h *state.Hold, req *Request, res *schema.Result) {
 	k := req.Keeping
 	own := h.Keeper(req.By.Name, req.By.Via)
-	waits := func(p state.Position) bool { return r.Passed(p.Stream) < p.Seq }
-	var changed []state.Keeper
+	waits := func(p schema.Position) bool { return r.Passed(p.Stream) < p.Seq }
+	var changed []schema.Keeper
 	switch {
 	case own != nil && own.Server && !k.Server: // it only has the server's name
-		res.Cause = state.CauseChanged
+		res.Cause = schema.CauseChanged
 		return
 	case k.Act == Join && (own == nil || k.Server) && req.Site == h.Site && (k.Server || h.InForce):
-		joined := state.Keeper{Name: req.By.Name, Key: req.By.Via, Server: k.Server}
+		joined := schema.Keeper{Name: req.By.Name, Key: req.By.Via, Server: k.Server}
 		if k.Server && h.InForce {
-			joined.Duty = state.MustAnswer
+			joined.Duty = schema.MustAnswer
 		}
 		changed = append(changed, joined)
-	case k.Act == Call && own != nil && own.Server && own.Duty != state.Keeps:
-		if changed = called(h, k.Named); own.Duty == state.MustAnswer && len(Servers(r, h)) > 1 {
-			changed = append(changed, state.Keeper{Name: own.Name, Key: own.Key, Server: true, Back: true, Duty: own.Duty})
+	case k.Act == Call && own != nil && own.Server && own.Duty != schema.Keeps:
+		if changed = called(h, k.Named); own.Duty == schema.MustAnswer && len(Servers(r, h)) > 1 {
+			changed = append(changed, schema.Keeper{Name: own.Name, Key: own.Key, Server: true, Back: true, Duty: own.Duty})
 		}
 	case k.Act == Leave && own != nil:
-		changed = withDuty([]state.Keeper{*own}, own.Server, state.HasLeft)
-	case k.Act == Answer && own != nil && own.Duty != state.Keeps && own.Since == k.Asked && !slices.ContainsFunc(k.After, waits):
+		changed = withDuty([]schema.Keeper{*own}, own.Server, schema.HasLeft)
+	case k.Act == Answer && own != nil && own.Duty != schema.Keeps && own.Since == k.Asked && !slices.ContainsFunc(k.After, waits):
 		if own.Server {
 			changed = called(h, k.Named)
 		}
-		if len(changed) == 0 && !slices.ContainsFunc(Awaited(r, h), func(o state.Keeper) bool { return o != *own }) {
-			res.Add(state.SwitchHold).Of, res.Outcome = h.ID, state.Applied
+		if len(changed) == 0 && !slices.ContainsFunc(Awaited(r, h), func(o schema.Keeper) bool { return o != *own }) {
+			res.Add(schema.SwitchHold).Of, res.Outcome = h.ID, schema.Applied
 			return
 		}
-		changed = append(changed, withDuty([]state.Keeper{*own}, own.Server, state.HasAnswered)...)
+		changed = append(changed, withDuty([]schema.Keeper{*own}, own.Server, schema.HasAnswered)...)
 	default:
-		res.Cause = state.CauseChanged
+		res.Cause = schema.CauseChanged
 		return
 	}
-	isNew := func(o state.Keeper) bool { return h.Keeper(o.Name, o.Key) == nil }
-	if len(h.Keepers)+len(changed) > state.KeepersMax && slices.ContainsFunc(changed, isNew) {
-		res.Cause = state.CauseTooMany
+	isNew := func(o schema.Keeper) bool { return h.Keeper(o.Name, o.Key) == nil }
+	if len(h.Keepers)+len(changed) > schema.KeepersMax && slices.ContainsFunc(changed, isNew) {
+		res.Cause = schema.CauseTooMany
 		return
 	}
 	keep(res, h.ID, changed)
-	res.Outcome = state.Applied
+	res.Outcome = schema.Applied
 }
 
 // called returns the keepers that must answer after a server's call. Another server has been asked by the switch.
-func called(h *state.Hold, named []state.Keeper) []state.Keeper {
-	named = slices.DeleteFunc(slices.Clone(named), func(k state.Keeper) bool {
+func called(h *state.Hold, named []schema.Keeper) []schema.Keeper {
+	named = slices.DeleteFunc(slices.Clone(named), func(k schema.Keeper) bool {
 		known := h.Keeper(k.Name, k.Key)
-		return known != nil && (known.Server || known.Duty == state.Keeps)
+		return known != nil && (known.Server || known.Duty == schema.Keeps)
 	})
 	for _, k := range h.Keepers {
-		if k.Duty == state.Keeps {
+		if k.Duty == schema.Keeps {
 			named = append(named, k)
 		}
 	}
-	return withDuty(named, false, state.MustAnswer)
+	return withDuty(named, false, schema.MustAnswer)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -37,7 +38,7 @@ const AgencyLevel release.Level = 5
 // such a request, since a replica of release 0.3.1 could not even pass on some of them.
 func (r *Request) AgencyField() string {
 	switch op := r.Op.String(); {
-	case r.By.Rights == state.Track:
+	case r.By.Rights == schema.Track:
 		return "Authorization"
 	case operations[r.Op].level == AgencyLevel:
 		return op
@@ -81,7 +82,7 @@ func LevelOf(body string) release.Level { return levelOf(OpOf(body), split(body)
 
 func levelOf(op Op, attributes string) release.Level {
 	level := cmp.Or(operations[op].level, levelUnknown)
-	for in := state.ReadRow(attributes); in.Rest() != ""; in.Text() {
+	for in := schema.ReadRow(attributes); in.Rest() != ""; in.Text() {
 		if tag := in.Byte(); tag < ReplicaTagsFrom {
 			level = max(level, cmp.Or(fieldLevels[tag], levelUnknown))
 		}
@@ -97,7 +98,7 @@ func (rs *Rules) Level(r state.Reader) release.Level {
 // Field returns an added field, if the request has it and its level is in force. The value may
 // be any bytes, since a relay of an earlier release passes on what it can't check.
 func (r *Request) Field(tag uint8, inForce release.Level) (value string, ok bool) {
-	for in := state.ReadRow(r.Attributes); in.Rest() != ""; {
+	for in := schema.ReadRow(r.Attributes); in.Rest() != ""; {
 		if found, value := in.Byte(), in.Text(); found == tag {
 			return value, fieldLevels[tag] <= inForce
 		}

@@ -5,11 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // acknowledgesAll sends a name's list in as few writes as the limit on a request allows.
-func (f *fire) acknowledgesAll(who state.Author) {
+func (f *fire) acknowledgesAll(who schema.Author) {
 	f.Helper()
 	for list := changesOf(f.Tables, who); len(list) > 0; {
 		r := Request{Op: Seen, By: who}
@@ -81,11 +82,11 @@ func TestTheLastWordOutlivesALostBookAndAnEditOfItsLabels(t *testing.T) {
 func TestTheOrderOfAResourceStaysSmall(t *testing.T) {
 	f := newFire(t)
 	for i := range uint64(2_000) { // each begins a line, since the one before has committed
-		r := Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: "A", At: state.PointAt(44, -121)}}
-		r.Lines = []state.Line{{ID: state.LineID(uint64(office), i+1), Epoch: 1}}
+		r := Request{Op: Move, By: dispatcher, Resource: schema.Resource{ID: "A", At: geo.PointAt(44, -121)}}
+		r.Lines = []schema.Line{{ID: schema.LineID(uint64(office), i+1), Epoch: 1}}
 		f.at(office, fmt.Sprint("tracker:", i+1), r)
 	}
-	_, looked := f.Superseded(state.Target{Table: state.ResourceTable, ID: "A"}, dispatcher.Name, "tracker:99999", nil)
+	_, looked := f.Superseded(schema.Target{Table: schema.ResourceTable, ID: "A"}, dispatcher.Name, "tracker:99999", nil)
 	equal(t, fmt.Sprintf("the %d entries are few", looked), looked < 100, true)
 }
 
@@ -95,11 +96,11 @@ func TestMadeUpLinesCostLittle(t *testing.T) {
 	for i := range uint64(500) {
 		r := wants("A60-120").of("a:1")
 		for j := range uint64(LinesMax) {
-			r.Lines = append(r.Lines, state.Line{ID: i<<8 | j, Epoch: 1})
+			r.Lines = append(r.Lines, schema.Line{ID: i<<8 | j, Epoch: 1})
 		}
 		f.at(office, fmt.Sprint("a:", i+2), r)
 	}
-	_, looked := f.Superseded(state.Target{ID: "a:1"}, ana.Name, "a:99999", nil)
+	_, looked := f.Superseded(schema.Target{ID: "a:1"}, ana.Name, "a:99999", nil)
 	equal(t, fmt.Sprintf("the %d entries are few", looked), looked < 1000, true)
 }
 
@@ -108,7 +109,7 @@ func TestAStrangerCannotAcknowledgeAnOutage(t *testing.T) {
 	f.do("a:1", wants("A60-120"), "booked A60-120")
 	f.do("d:1", outageOf("A"), "applied")
 	m := changesOf(f.Tables, ana)[0].Mark // any crew may read this
-	m.Owner, m.Outages = state.NameHash(ben.Name), []uint32{m.Outages[0] ^ state.NameHash(ana.Name) ^ state.NameHash(ben.Name)}
+	m.Owner, m.Outages = schema.NameHash(ben.Name), []uint32{m.Outages[0] ^ schema.NameHash(ana.Name) ^ schema.NameHash(ben.Name)}
 	f.do("b:1", Request{Op: Seen, By: ben, Marks: []aMark{m}}, "applied")
 	f.tells(ana, "a:1 out_of_service A60-120>A60-120 out_of_service")
 }
@@ -120,8 +121,8 @@ func TestADivertMayNameItsLimitOfLargeBookings(t *testing.T) {
 		unit, id := fmt.Sprint("OR-DEF Prineville Tender ", i), fmt.Sprint("a:", i+1)
 		f.write(t, fmt.Sprint("fleet:", i+1), putAt(unit, 44, -121))
 		r := Request{Op: Book, By: ana, Crew: "Engine 41", Incident: "Cedar Ridge"}
-		for day := range state.Minute(21) {
-			r.Needs = append(r.Needs, Need{Resource: unit, Window: state.Window{Start: 30e6 + day*1440, End: 30e6 + day*1440 + 720}})
+		for day := range schema.Minute(21) {
+			r.Needs = append(r.Needs, Need{Resource: unit, Window: schema.Window{Start: 30e6 + day*1440, End: 30e6 + day*1440 + 720}})
 		}
 		f.write(t, id, r)
 		divert.Needs, divert.Divert = append(divert.Needs, r.Needs[10]), append(divert.Divert, id)

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 var (
 	listedOwners = []string{"ana", "ben", "cy", "nobody"}
-	allTime      = state.Window{End: state.MinuteMax}
+	allTime      = schema.Window{End: schema.MinuteMax}
 )
 
 // randomViews calls f after each step of some histories with commits, tentative writes, rollbacks and forks.
@@ -30,7 +31,7 @@ func randomViews(t *testing.T, f func(seed uint64, c *crowd, b *branch, view sta
 			if r.Op == Book {
 				r.Crew, r.Incident = oneOf(c.Rand, "", "Engine 41", "ENGINE  41", "Engine 7"), oneOf(c.Rand, "", "Cedar", "Cedar", "Pine")
 				for _, n := range r.Needs { // so that many come out as they were shown
-					r.Shown.Known, r.Shown.Slots = true, append(slices.Clip(r.Shown.Slots), state.Slot{Resource: cmp.Or(n.Resource, "R0"), Window: n.Window})
+					r.Shown.Known, r.Shown.Slots = true, append(slices.Clip(r.Shown.Slots), schema.Slot{Resource: cmp.Or(n.Resource, "R0"), Window: n.Window})
 				}
 			}
 			switch n := c.IntN(100); {
@@ -54,12 +55,12 @@ func randomViews(t *testing.T, f func(seed uint64, c *crowd, b *branch, view sta
 
 func (c *crowd) filter() state.Filter {
 	return state.Filter{
-		Labels: state.Labels{Owner: oneOf(c.Rand, "", "", oneOf(c.Rand, listedOwners...)), Crew: oneOf(c.Rand, "", "", "engine 41"), Incident: oneOf(c.Rand, "", "", "cedar")},
-		Window: oneOf(c.Rand, allTime, c.window(), state.Window{Start: c.window().Start, End: state.MinuteMax}),
+		Labels: schema.Labels{Owner: oneOf(c.Rand, "", "", oneOf(c.Rand, listedOwners...)), Crew: oneOf(c.Rand, "", "", "engine 41"), Incident: oneOf(c.Rand, "", "", "cedar")},
+		Window: oneOf(c.Rand, allTime, c.window(), schema.Window{Start: c.window().Start, End: schema.MinuteMax}),
 	}
 }
 
-func selects(want, l state.Labels) bool {
+func selects(want, l schema.Labels) bool {
 	same := func(want, label string) bool {
 		return want == "" || strings.EqualFold(want, strings.Join(strings.Fields(label), " "))
 	}
@@ -73,8 +74,8 @@ func TestAListHasTheBookingsThatItsFilterSelects(t *testing.T) {
 		if f.Steady = c.IntN(3) == 0; c.IntN(3) == 0 {
 			f.Resources = []string{c.resource(), c.resource()}
 		}
-		start := func(b state.Booking) (first state.Minute) {
-			first = state.MinuteMax
+		start := func(b state.Booking) (first schema.Minute) {
+			first = schema.MinuteMax
 			for _, s := range b.Slots {
 				if s.Overlaps(f.Window) && (f.Resources == nil || slices.Contains(f.Resources, s.Resource)) {
 					first = min(first, s.Start)
@@ -84,7 +85,7 @@ func TestAListHasTheBookingsThatItsFilterSelects(t *testing.T) {
 		}
 		var got, want []state.Booking
 		for id := range b.models[len(b.models)-1].bookings {
-			if b, _ := view.Booking(id); start(b) < state.MinuteMax && selects(f.Labels, state.Labels{Owner: b.Owner, Crew: b.Crew, Incident: b.Incident}) {
+			if b, _ := view.Booking(id); start(b) < schema.MinuteMax && selects(f.Labels, schema.Labels{Owner: b.Owner, Crew: b.Crew, Incident: b.Incident}) {
 				want = append(want, b)
 			}
 		}
@@ -108,7 +109,7 @@ func TestAListHasTheBookingsThatItsFilterSelects(t *testing.T) {
 }
 
 func TestTheChangesOfSomeLabelsAreAPartOfAll(t *testing.T) {
-	kinds := map[state.ChangeKind]int{}
+	kinds := map[schema.ChangeKind]int{}
 	randomViews(t, func(seed uint64, c *crowd, _ *branch, view state.Reader) {
 		if c.IntN(4) > 0 {
 			return
@@ -123,7 +124,7 @@ func TestTheChangesOfSomeLabelsAreAPartOfAll(t *testing.T) {
 		}
 		equal(t, fmt.Sprintf("seed %d, %+v", seed, f), view.Changes(f, 0, state.Cursor{}, 1000).Changes, want)
 	})
-	equal(t, fmt.Sprint("both sorts are among ", kinds), kinds[state.OutOfService] > 0 && kinds[state.Cancelled] > 0, true)
+	equal(t, fmt.Sprint("both sorts are among ", kinds), kinds[schema.OutOfService] > 0 && kinds[schema.Cancelled] > 0, true)
 }
 
 func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
@@ -137,7 +138,7 @@ func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
 	randomViews(t, func(seed uint64, _ *crowd, _ *branch, view state.Reader) {
 		activity = view.Activity(listedOwners, activity)
 		for i, name := range listedOwners[:3] {
-			f := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
+			f := state.Filter{Labels: schema.Labels{Owner: name}, Window: allTime}
 			now := sight{seed: seed + 1, own: activity.Owners[i], shared: activity.Shared, changes: view.Changes(f, 0, state.Cursor{}, 0).Sum}
 			now.bookings, _ = view.Bookings(f, state.Cursor{}, 1000)
 			for i := range now.bookings {

@@ -5,22 +5,22 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A crew may be told that an amend has got more time, and lose that at the commit while its booking stands. The booking still fills
 // its request, so the lost time becomes a request of its own, as if the amend were a refused book. journal/lost-parts.md has the reasons.
 
 // editPart lets an edit of a booking change the part that this has lost, or leave a new one. The cause is none for a step that is cutShort.
-func (e requestEdit) editPart(cause state.Cause) (changed bool) {
+func (e requestEdit) editPart(cause schema.Cause) (changed bool) {
 	req, booking := e.req, &e.after
-	lost := req.Op == Amend && (cause.AboutSlots() || cause == state.CauseNone) && e.res.Outcome == state.Rejected && booking.Status == state.StatusActive &&
+	lost := req.Op == Amend && (cause.AboutSlots() || cause == schema.CauseNone) && e.res.Outcome == schema.Rejected && booking.Status == schema.StatusActive &&
 		len(req.Shown.Slots) > 0 && !booking.IsDisplaced()
-	if !lost && (e.res.Outcome == state.Rejected || req.Op == Amend && len(req.Needs) == 0) {
+	if !lost && (e.res.Outcome == schema.Rejected || req.Op == Amend && len(req.Needs) == 0) {
 		return false
 	}
 	earlier, had := e.r.Row(e.r.LostPart(booking.ID))
-	outdated := had && state.CountedBefore(req.orderID, earlier.ID)
+	outdated := had && schema.CountedBefore(req.orderID, earlier.ID)
 	if lost && outdated {
 		return false
 	}
@@ -40,52 +40,52 @@ func (e requestEdit) editPart(cause state.Cause) (changed bool) {
 			e.putRequest(q)
 		}
 	}
-	return lost && e.leavePart(cmp.Or(cause, state.CauseNotChosen)) || changed
+	return lost && e.leavePart(cmp.Or(cause, schema.CauseNotChosen)) || changed
 }
 
 // cutShort is for a step that was not chosen. It counts as an amend that has lost, if the plan has only amended its booking to part of its time.
-func (rs *Rules) cutShort(w *bayou.Write, step *Request, res *state.Result, chosen []Step) {
+func (rs *Rules) cutShort(w *bayou.Write, step *Request, res *schema.Result, chosen []Step) {
 	exceeds := func(n Need) bool {
 		return !slices.ContainsFunc(step.Needs, func(o Need) bool { return o.Start <= n.Start && n.End <= o.End })
 	}
 	if c := &chosen[0]; len(chosen) == 1 && c.Booking == step.Booking && len(c.Needs) > 0 && !slices.ContainsFunc(c.Needs, exceeds) {
 		e := requestEdit{rs: rs, r: &rs.edited, w: w, req: step, res: res}
 		for i := range rs.chosen[0].Effects {
-			if effect := &rs.chosen[0].Effects[i]; effect.Kind == state.PutBooking && effect.Changed {
+			if effect := &rs.chosen[0].Effects[i]; effect.Kind == schema.PutBooking && effect.Changed {
 				e.after = effect.Row(c.ID, res.By)
 			}
 		}
-		rs.merge.revised = e.editPart(state.CauseNone) || rs.merge.revised
+		rs.merge.revised = e.editPart(schema.CauseNone) || rs.merge.revised
 	}
 }
 
 // leavePart lists the time to come that an amend asks for, and for which its booking has no unit.
-func (e requestEdit) leavePart(cause state.Cause) bool {
+func (e requestEdit) leavePart(cause schema.Cause) bool {
 	req, res, held := e.req, e.res, e.after.Slots
-	over := []state.Slot{{Window: state.Window{End: max(req.moment, e.r.Season().Before)}}}
+	over := []schema.Slot{{Window: schema.Window{End: max(req.moment, e.r.Season().Before)}}}
 	needs := unmet(located(e.r, req.Needs, placeOf(e.r, e.after.Incident)), held, append(over, without(held, req.firstChoices(nil, 0))...))
 	if len(needs) == 0 {
 		return false
 	}
-	row := state.Row{ID: e.w.ID, Labels: e.after.Labels, By: req.By.Name, Noted: e.after.Noted, Status: state.StatusRefused, Version: e.after.ID}
+	row := schema.Row{ID: e.w.ID, Labels: e.after.Labels, By: req.By.Name, Noted: e.after.Noted, Status: schema.StatusRefused, Version: e.after.ID}
 	putRow(res, e.w, &row)
 	last := len(res.Effects) - 1
 	res.Effects = slices.Insert(res.Effects[:last], 0, res.Effects[last]) // a result's last row is the one that it is about
 
-	q := state.RequestRow{Number: row.ID, Labels: row.Labels, Want: state.Want{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
+	q := schema.RequestRow{Number: row.ID, Labels: row.Labels, Want: schema.Want{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
 	setLocated(&q.Want, needs)
 	e.putRequest(q)
 	return true
 }
 
 // unmet returns the parts of some needs in which their own unit is not held, and for which no other slot stands in.
-func unmet(needs []Need, held, standIns []state.Slot) (rest []Need) {
+func unmet(needs []Need, held, standIns []schema.Slot) (rest []Need) {
 	for _, n := range needs {
 		met := slices.Clone(held)
 		for _, s := range standIns {
-			met = append(met, state.Slot{Resource: n.Resource, Window: s.Window})
+			met = append(met, schema.Slot{Resource: n.Resource, Window: s.Window})
 		}
-		for _, s := range without([]state.Slot{{Resource: n.Resource, Window: n.Window}}, met) {
+		for _, s := range without([]schema.Slot{{Resource: n.Resource, Window: n.Window}}, met) {
 			n.Window = s.Window
 			rest = append(rest, n)
 		}
@@ -93,6 +93,6 @@ func unmet(needs []Need, held, standIns []state.Slot) (rest []Need) {
 	return rest[:min(len(rest), NeedsMax)]
 }
 
-func (e requestEdit) putRequest(q state.RequestRow) {
-	e.res.Add(state.PutRequest).RequestRow, e.r.requests = &q, append(e.r.requests, q)
+func (e requestEdit) putRequest(q schema.RequestRow) {
+	e.res.Add(schema.PutRequest).RequestRow, e.r.requests = &q, append(e.r.requests, q)
 }

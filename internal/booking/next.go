@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -35,29 +36,29 @@ func (r *Request) AsProbe() {
 
 type probeOp struct{}
 
-func (probeOp) append(b []byte, r *Request) []byte     { return state.AppendText(b, r.Booking) }
-func (probeOp) check(*Request) *FieldError             { return nil }
-func (probeOp) couldGive(*Request, *state.Effect) bool { return true }
+func (probeOp) append(b []byte, r *Request) []byte      { return schema.AppendText(b, r.Booking) }
+func (probeOp) check(*Request) *FieldError              { return nil }
+func (probeOp) couldGive(*Request, *schema.Effect) bool { return true }
 
 func (probeOp) read(in reader, r *Request) bool {
 	r.Booking = in.Text()
 	return in.Done()
 }
 
-func (probeOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
-	res.Add(state.Probed).Note, res.Outcome = req.Booking, state.Applied
+func (probeOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *schema.Result) (work int) {
+	res.Add(schema.Probed).Note, res.Outcome = req.Booking, schema.Applied
 	return 0
 }
 
-func decideNext(req *Request, res *state.Result, level release.Level) {
+func decideNext(req *Request, res *schema.Result, level release.Level) {
 	if value, ok := req.Field(fieldProbed, level); ok {
-		res.Attributes = string(state.AppendAttribute(nil, fieldProbed, value))
+		res.Attributes = string(schema.AppendAttribute(nil, fieldProbed, value))
 	}
 }
 
 // addNextHint adds the hint of the next release to a request that is being accepted, if its level is in force.
 func (r *Request) addNextHint(inForce release.Level) {
 	if release.Next && r.Op == Book && r.Attributes == "" && inForce >= fieldLevels[fieldProbed] {
-		r.Attributes = string(state.AppendAttribute([]byte(r.Attributes), fieldProbed, "hint"))
+		r.Attributes = string(schema.AppendAttribute([]byte(r.Attributes), fieldProbed, "hint"))
 	}
 }

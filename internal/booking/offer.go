@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -34,7 +35,7 @@ type Setting struct {
 // the answer is s.First instead. If the write must be answered as pending, the result is empty.
 func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Request, s Setting) (result string, work int) {
 	req.setAnswer(Shown{})
-	req.Replaces, req.AnswerOf = changes.Scope{}, state.Position{}
+	req.Replaces, req.AnswerOf = changes.Scope{}, schema.Position{}
 	req.situate(view, uint64(name.Stream))
 	req.locate(view)
 	req.addNextHint(rs.Level(view))
@@ -58,7 +59,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 	result, work = rs.Decide(view, w)
 	rs.merge.offer = offer{}
-	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseForgotten ||
+	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == schema.CauseAboveLevel || res.Cause == schema.CauseForgotten ||
 		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, res, s) {
 		req.Pend(view)
 		return "", work
@@ -72,14 +73,14 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 
 	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.
-	rs.merge.repeats = req.Op != Plan && !holds && (req.Ticketed || !req.Keep || res.Outcome != state.Booked)
+	rs.merge.repeats = req.Op != Plan && !holds && (req.Ticketed || !req.Keep || res.Outcome != schema.Booked)
 	w.Body = req.Encode()
 	result, again := rs.Decide(view, w)
 	if rs.merge.repeats = false; res.Decode(result) != nil || !req.isAnsweredWith(res) {
 		req.Pend(view) // as when a slot in the hold has left a later need without one
 		return "", work + again
 	}
-	if res.Outcome == state.Rejected && !req.Ticketed && !req.Shown.Stands && req.record(view, name, res, s) && req.Shown.Stands {
+	if res.Outcome == schema.Rejected && !req.Ticketed && !req.Shown.Stands && req.record(view, name, res, s) && req.Shown.Stands {
 		w.Body = req.Encode() // without its own hold it has failed for another cause, which stands
 		result, _ = rs.Decide(view, w)
 	}
@@ -91,7 +92,7 @@ func (rs *Rules) OfferedBody() string { return rs.offered.Body }
 
 // offerAgain answers a copy whose id the view has.
 func (r *Request) offerAgain(view state.Reader, name bayou.Name, id string, s Setting) (result string) {
-	var first state.Result
+	var first schema.Result
 	if !r.Op.shows() {
 		return s.First
 	} else if first.Decode(s.First) != nil || !r.record(view, name, &first, s) {
@@ -113,7 +114,7 @@ func (r *Request) offerAgain(view state.Reader, name bayou.Name, id string, s Se
 
 // HasAnswered reports whether to answer a retry with the result that its id has in the view would only repeat an open answer.
 func HasAnswered(view state.Reader, id string, req *Request, s Setting) bool {
-	var first state.Result
+	var first schema.Result
 	if first.Decode(s.First) != nil {
 		return false
 	} else if req.Op == Plan {
@@ -125,12 +126,12 @@ func HasAnswered(view state.Reader, id string, req *Request, s Setting) bool {
 }
 
 // sameAnswer returns the name of an open answer to the request that says what a result does.
-func (r *Request) sameAnswer(view state.Reader, id string, res *state.Result, firstCopy *bayou.Write) (name state.Position, ok bool) {
+func (r *Request) sameAnswer(view state.Reader, id string, res *schema.Result, firstCopy *bayou.Write) (name schema.Position, ok bool) {
 	answer := shownOf(r.Op, res)
 	says, slots := r.says(&answer)
 	n := view.Notice(cmp.Or(r.Booking, id), r.By.Name)
 	for _, a := range n.Answers {
-		if (r.Op == Book && a.OfBook || r.Op != Book && a.Request == state.NameHash(id)) && a.Says == says && state.SameSlots(a.Slots, slots) && a.Seq != 0 {
+		if (r.Op == Book && a.OfBook || r.Op != Book && a.Request == schema.NameHash(id)) && a.Says == says && schema.SameSlots(a.Slots, slots) && a.Seq != 0 {
 			return a.Position, true
 		}
 	}
@@ -138,7 +139,7 @@ func (r *Request) sameAnswer(view state.Reader, id string, res *state.Result, fi
 	// No notice has the answer of a write that changed nothing, or that was about somebody else's booking.
 	var copied Request
 	owner := view.Standing(n.Booking).Owner
-	unrecorded := says == state.SaysNoEffect || owner != "" && owner != r.By.Name
+	unrecorded := says == schema.SaysNoEffect || owner != "" && owner != r.By.Name
 	if unrecorded && firstCopy != nil && copied.Decode(firstCopy.Body) == nil && copied.Answer().is(r.Op, res) {
 		return cmp.Or(copied.AnswerOf, positionOf(firstCopy.Name)), true
 	}
@@ -150,7 +151,7 @@ func (r *Request) situate(view state.Reader, stream uint64) {
 	r.editSteps(func(s *Step) { s.situate(view, stream) })
 	if r.Op.IsStep() && r.Op != Book {
 		row, _ := view.Row(r.Booking)
-		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == state.StatusLost && r.Op != Cancel
+		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == schema.StatusLost && r.Op != Cancel
 	}
 	r.Outdated = nil
 	for i := range r.Marks {
@@ -161,7 +162,7 @@ func (r *Request) situate(view state.Reader, stream uint64) {
 }
 
 // record makes a result this copy's answer, if the request could have got it.
-func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, s Setting) bool {
+func (r *Request) record(view state.Reader, name bayou.Name, res *schema.Result, s Setting) bool {
 	answer := shownOf(r.Op, res)
 	if len(r.Needs) > 0 && len(answer.Slots) > 0 {
 		if !r.CouldFill(answer.Slots) {
@@ -174,7 +175,7 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 			return false
 		}
 	}
-	if (r.Op.books() || r.Op == Plan) && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
+	if (r.Op.books() || r.Op == Plan) && res.Outcome == schema.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
 		answer.Stands, answer.Cause, answer.Need = true, res.Cause, max(res.Need, res.FailedStep())
 	}
 	if r.keepsPast && r.Booking != "" && s.Committed != nil {
@@ -209,7 +210,7 @@ func (r *Request) Pend(committed state.Reader) {
 	if r.situate(committed, 0); r.Op.shows() {
 		r.setAnswer(Shown{Pending: true})
 	}
-	r.Replaces, r.AnswerOf, r.Revives = changes.Scope{}, state.Position{}, false
+	r.Replaces, r.AnswerOf, r.Revives = changes.Scope{}, schema.Position{}, false
 	r.editSteps(func(s *Step) { s.Pend(committed) })
 }
 
@@ -217,7 +218,7 @@ func (r *Request) Pend(committed state.Reader) {
 func (r *Request) setAnswer(answer Shown) {
 	r.editSteps(func(s *Step) {
 		s.setAnswer(Shown{Pending: answer.Pending, Known: !answer.Pending})
-		s.Replaces, s.AnswerOf = changes.Scope{}, state.Position{}
+		s.Replaces, s.AnswerOf = changes.Scope{}, schema.Position{}
 	})
 	if r.Ticketed {
 		r.Again = Shown{Pending: answer.Pending, Known: answer.Known, Slots: answer.Slots}

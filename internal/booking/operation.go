@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -37,26 +38,26 @@ const (
 var operations = [256]struct {
 	name   string
 	level  release.Level
-	rights state.Rights
+	rights schema.Rights
 	operation
 }{
-	Book:         {"book", 1, state.Crew, bookOp{}},
-	Amend:        {"amend", 1, state.Crew, amendOp{}},
-	Cancel:       {"cancel", 1, state.Crew, cancelOp{}},
-	Put:          {"put_resource", 1, state.Dispatcher, putOp{}},
-	Revoke:       {"revoke", 1, state.Admin, revokeOp{}},
-	Upgrade:      {"upgrade", 1, state.Admin, upgradeOp{}},
-	Move:         {"move", 2, state.Dispatcher, moveOp{}},
-	OutOfService: {"out_of_service", 2, state.Dispatcher, outOfServiceOp{}},
-	PutHold:      {"put_hold", 2, state.Dispatcher, putHoldOp{}},
-	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
-	Archive:      {"archive", 2, state.Admin, archiveOp{}},
-	Release:      {"release", 3, state.Crew, releaseOp{}},
-	Plan:         {"plan", 3, state.Crew, planOp{}},
-	Seen:         {"seen", 2, state.Crew, seenOp{}},
-	Told:         {"told", AgencyLevel, state.Dispatcher, toldOp{}},
-	PutIncident:  {"put_incident", AgencyLevel, state.Dispatcher, putIncidentOp{}},
-	PutLimit:     {"put_limit", AgencyLevel, state.Admin, putLimitOp{}},
+	Book:         {"book", 1, schema.Crew, bookOp{}},
+	Amend:        {"amend", 1, schema.Crew, amendOp{}},
+	Cancel:       {"cancel", 1, schema.Crew, cancelOp{}},
+	Put:          {"put_resource", 1, schema.Dispatcher, putOp{}},
+	Revoke:       {"revoke", 1, schema.Admin, revokeOp{}},
+	Upgrade:      {"upgrade", 1, schema.Admin, upgradeOp{}},
+	Move:         {"move", 2, schema.Dispatcher, moveOp{}},
+	OutOfService: {"out_of_service", 2, schema.Dispatcher, outOfServiceOp{}},
+	PutHold:      {"put_hold", 2, schema.Dispatcher, putHoldOp{}},
+	SwitchHold:   {"switch_hold", 2, schema.Admin, switchHoldOp{}},
+	Archive:      {"archive", 2, schema.Admin, archiveOp{}},
+	Release:      {"release", 3, schema.Crew, releaseOp{}},
+	Plan:         {"plan", 3, schema.Crew, planOp{}},
+	Seen:         {"seen", 2, schema.Crew, seenOp{}},
+	Told:         {"told", AgencyLevel, schema.Dispatcher, toldOp{}},
+	PutIncident:  {"put_incident", AgencyLevel, schema.Dispatcher, putIncidentOp{}},
+	PutLimit:     {"put_limit", AgencyLevel, schema.Admin, putLimitOp{}},
 }
 
 // An operation is all that this package knows of one Op.
@@ -68,15 +69,15 @@ type operation interface {
 	// check judges the form of those fields.
 	check(r *Request) *FieldError
 	// decide fills in res, which starts out as a rejection. The author has the rights.
-	decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int)
+	decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int)
 	// couldGive reports whether e could be the main effect of the request in some state.
-	couldGive(r *Request, e *state.Effect) bool
+	couldGive(r *Request, e *schema.Effect) bool
 }
 
 // An overwriter is an operation that replaces what an earlier write has set.
 type overwriter interface {
 	// target returns the row that a request overwrites.
-	target(r *Request) state.Target
+	target(r *Request) schema.Target
 }
 
 // String returns the operation's name in the HTTP API.
@@ -88,7 +89,7 @@ func (o Op) String() string {
 }
 
 // Needs returns the least rights with which the operation can have an effect.
-func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) }
+func (o Op) Needs() schema.Rights { return max(operations[o].rights, schema.Crew) }
 
 // books reports whether the operation asks for slots.
 func (o Op) books() bool { return o == Book || o == Amend }
@@ -105,4 +106,4 @@ func (o Op) IsEdit() bool {
 	return ok || o == Plan
 }
 
-func (r *Request) target() state.Target { return operations[r.Op].operation.(overwriter).target(r) }
+func (r *Request) target() schema.Target { return operations[r.Op].operation.(overwriter).target(r) }

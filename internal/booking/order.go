@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -13,7 +14,7 @@ import (
 // which edits precede which. This file applies that to requests.
 
 // Parts is a set of the parts of a row. The numbers are stored.
-type Parts = state.Parts
+type Parts = schema.Parts
 
 // The parts of a booking. Releases may come in any order among themselves, so they have a part of their own.
 const (
@@ -31,14 +32,14 @@ const (
 const wholeHold Parts = 1
 
 // LinesMax is the most lines of one request.
-const LinesMax = state.LinesMax
+const LinesMax = schema.LinesMax
 
 // latestPerWork is for the earlier edits of a row that a write looks through, and that its own is then added to.
 const latestPerWork = 4
 
 // orderID returns the id by which a step is ordered. One that was given none has its plan's counter.
 func orderID(plan, step string) string {
-	if dot := strings.LastIndexByte(step, '.'); plan != "" && dot >= 0 && step[:dot] == plan && state.IsCounted(plan) && !state.IsCounted(step) {
+	if dot := strings.LastIndexByte(step, '.'); plan != "" && dot >= 0 && step[:dot] == plan && schema.IsCounted(plan) && !schema.IsCounted(step) {
 		return plan
 	}
 	return step
@@ -54,11 +55,11 @@ func (r *Request) HasLines(level release.Level) bool {
 func (r *Request) precedes(o *Request) bool {
 	if r.By.Name != o.By.Name {
 		return false
-	} else if state.IsCounted(r.orderID) && state.IsCounted(o.orderID) && state.ClientOf(r.orderID) == state.ClientOf(o.orderID) {
-		return state.CountedBefore(r.orderID, o.orderID)
+	} else if schema.IsCounted(r.orderID) && schema.IsCounted(o.orderID) && schema.ClientOf(r.orderID) == schema.ClientOf(o.orderID) {
+		return schema.CountedBefore(r.orderID, o.orderID)
 	}
-	return slices.ContainsFunc(r.Lines, func(own state.Line) bool {
-		return !IsAfterOld(own) && slices.ContainsFunc(o.Lines, func(l state.Line) bool { return l.ID == own.ID && own.Epoch < l.Epoch&^afterOld })
+	return slices.ContainsFunc(r.Lines, func(own schema.Line) bool {
+		return !IsAfterOld(own) && slices.ContainsFunc(o.Lines, func(l schema.Line) bool { return l.ID == own.ID && own.Epoch < l.Epoch&^afterOld })
 	})
 }
 
@@ -71,7 +72,7 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 		lines = slices.DeleteFunc(slices.Clone(lines), IsAfterOld)
 	}
 	if req.placedInStream { // see Resent
-		lines = append(slices.Clip(lines), state.Line{ID: uint64(w.Stream), Epoch: w.Seq})
+		lines = append(slices.Clip(lines), schema.Line{ID: uint64(w.Stream), Epoch: w.Seq})
 	}
 	parts, looked := r.Superseded(req.target(), req.By.Name, req.orderID, lines)
 	req.looked += looked
@@ -79,22 +80,22 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 }
 
 // addOrder lets a write that has set some parts of its row supersede the edits that precede it.
-func addOrder(w *bayou.Write, req *Request, res *state.Result, parts Parts) {
+func addOrder(w *bayou.Write, req *Request, res *schema.Result, parts Parts) {
 	lines := req.Lines
 	if req.IsOld() {
 		lines = req.oldLines()
 	}
-	follows := func(l state.Line) bool { return l.Epoch > 0 }
-	if !state.IsCounted(req.orderID) && !slices.ContainsFunc(lines, follows) {
+	follows := func(l schema.Line) bool { return l.Epoch > 0 }
+	if !schema.IsCounted(req.orderID) && !slices.ContainsFunc(lines, follows) {
 		return
 	}
-	e := res.Add(state.Order)
+	e := res.Add(schema.Order)
 	if e.Parts = parts; req.orderID != w.ID {
-		e.Parts |= state.ByPlan
+		e.Parts |= schema.ByPlan
 	}
 	for _, l := range lines {
 		if follows(l) {
-			e.Lines = append(e.Lines, state.Line{ID: l.ID, Epoch: l.Epoch &^ afterOld})
+			e.Lines = append(e.Lines, schema.Line{ID: l.ID, Epoch: l.Epoch &^ afterOld})
 		}
 	}
 }
@@ -103,8 +104,8 @@ const afterOld = 1 << 61
 
 // AfterOld returns the line that puts an edit after the old writes up to a position. Other devices have used that
 // stream too, so the edit has no place of its own there, and nothing supersedes it by that line.
-func AfterOld(n bayou.Name) state.Line {
-	return state.Line{ID: uint64(n.Stream), Epoch: afterOld | (n.Seq+1)%afterOld}
+func AfterOld(n bayou.Name) schema.Line {
+	return schema.Line{ID: uint64(n.Stream), Epoch: afterOld | (n.Seq+1)%afterOld}
 }
 
 // Resent returns the body with which a write is sent again in another stream. An edit then supersedes those that
@@ -123,14 +124,14 @@ func Resent(w *bayou.Write) string {
 }
 
 // IsAfterOld reports whether a line is such a one.
-func IsAfterOld(l state.Line) bool { return l.Epoch&afterOld != 0 }
+func IsAfterOld(l schema.Line) bool { return l.Epoch&afterOld != 0 }
 
 // oldSessionSeq marks a position in After as one in a session, which a session with too many streams counted from here.
 const oldSessionSeq = 1 << 52
 
 // oldPlaces returns the lines in which an old write can be superseded. Its stream and number act as a line and an epoch.
-func (r *Request) oldPlaces(w *bayou.Write) []state.Line {
-	places := []state.Line{{ID: uint64(w.Stream), Epoch: w.Seq}}
+func (r *Request) oldPlaces(w *bayou.Write) []schema.Line {
+	places := []schema.Line{{ID: uint64(w.Stream), Epoch: w.Seq}}
 	if n := len(r.After); n > 0 && r.After[n-1].Seq >= oldSessionSeq {
 		places = append(places, r.oldLines()[n-1])
 	}
@@ -138,9 +139,9 @@ func (r *Request) oldPlaces(w *bayou.Write) []state.Line {
 }
 
 // oldLines returns those in which it supersedes the writes that it came after.
-func (r *Request) oldLines() (lines []state.Line) {
+func (r *Request) oldLines() (lines []schema.Line) {
 	for _, n := range r.After {
-		lines = append(lines, state.Line{ID: uint64(n.Stream), Epoch: n.Seq + 1})
+		lines = append(lines, schema.Line{ID: uint64(n.Stream), Epoch: n.Seq + 1})
 	}
 	return lines
 }

@@ -5,17 +5,18 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // at commits the next write of a stream, whose replica has the session's writes up to these positions. A taken id makes it a duplicate.
-func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
+func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Name) *schema.Result {
 	r.After = after
 	return s.pass(&bayou.Write{Name: next(s, stream), ID: id, Body: asAccepted(r)})
 }
 
 // pass commits a write. A taken id makes it a duplicate.
-func (s telling) pass(w *bayou.Write) *state.Result {
+func (s telling) pass(w *bayou.Write) *schema.Result {
 	if _, taken := s.Lookup(w.ID); !taken {
 		e, _ := s.commit(s, w)
 		equal(s.T, "the result contradicts its own body", Contradicts(w.Body, e.result), false)
@@ -28,7 +29,7 @@ func (s telling) pass(w *bayou.Write) *state.Result {
 }
 
 // atOld is at for a write that release 0.2.0 has accepted.
-func (s telling) atOld(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
+func (s telling) atOld(stream bayou.Stream, id string, r Request, after ...bayou.Name) *schema.Result {
 	r.After = after
 	return s.pass(&bayou.Write{Name: next(s, stream), ID: id, Body: r.Encode()})
 }
@@ -47,11 +48,11 @@ func TestALaterCopyWithoutItsSessionLeavesAnOldWriteSuperseded(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.atOld(office, "tablet:2", amend, upTo(elsewhere, 1))
 	s.atOld(laptop, "tablet:2", amend)
-	equal(t, "the earlier amend", s.atOld(elsewhere, "older", amend).Cause, state.CauseSuperseded)
+	equal(t, "the earlier amend", s.atOld(elsewhere, "older", amend).Cause, schema.CauseSuperseded)
 }
 
 func moveTo(id string, lat float64) Request {
-	return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: id, At: state.PointAt(lat, -121)}}
+	return Request{Op: Move, By: dispatcher, Resource: schema.Resource{ID: id, At: geo.PointAt(lat, -121)}}
 }
 
 func brokenAt(id string, lat float64, tags ...string) Request {
@@ -69,12 +70,12 @@ func (s telling) expectResource(want Request) {
 func TestAMoveSupersedesOnlyThePosition(t *testing.T) {
 	s := newTelling(t)
 	s.at(office, "d:3", moveTo("A", 46), upTo(laptop, 2))
-	equal(t, "the earlier move", s.at(laptop, "d:1", moveTo("A", 43)).Cause, state.CauseSuperseded)
-	equal(t, "the earlier put", s.at(laptop, "d:2", brokenAt("A", 45, "foam")).Outcome, state.Applied)
+	equal(t, "the earlier move", s.at(laptop, "d:1", moveTo("A", 43)).Cause, schema.CauseSuperseded)
+	equal(t, "the earlier put", s.at(laptop, "d:2", brokenAt("A", 45, "foam")).Outcome, schema.Applied)
 	s.expectResource(brokenAt("A", 46, "foam"))
 
 	s.at(office, "d:5", putAt("A", 47, -121), upTo(laptop, 3))
-	equal(t, "a move behind a put", s.at(laptop, "d:4", moveTo("A", 43)).Cause, state.CauseSuperseded)
+	equal(t, "a move behind a put", s.at(laptop, "d:4", moveTo("A", 43)).Cause, schema.CauseSuperseded)
 }
 
 func leaving(p Parts, r Request) Request {
@@ -94,7 +95,7 @@ func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
 
 	// What it leaves, an earlier write of its session still sets.
 	s.at(office, "d:4", leaving(Service, putAt("B", 47, -121, "foam")), upTo(neighbour, 2))
-	equal(t, "a put of the same parts", s.at(neighbour, "d:2", leaving(Service, putAt("B", 43, -121))).Cause, state.CauseSuperseded)
+	equal(t, "a put of the same parts", s.at(neighbour, "d:2", leaving(Service, putAt("B", 43, -121))).Cause, schema.CauseSuperseded)
 	s.at(neighbour, "d:3", brokenAt("B", 43, "pump"))
 	s.expectResource(brokenAt("B", 47, "foam"))
 

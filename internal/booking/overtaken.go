@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -15,48 +16,48 @@ import (
 
 // overtakenAt returns the minute until which an overtaken request counts, or zero if it doesn't or that can't be known. It
 // also returns the labels that its session has set since, which the state forgets when a booking ends.
-func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *state.Row) (until state.Minute, later Parts) {
-	until = state.MinuteMax
+func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *schema.Row) (until schema.Minute, later Parts) {
+	until = schema.MinuteMax
 	for p := range rs.history(r, row.ID) {
 		if p == nil {
 			return 0, 0
 		}
 		left, changed := p.left(row.ID)
-		ends := changed && left.Status > state.StatusActive && p.res.Cause != state.CauseSuperseded
+		ends := changed && left.Status > schema.StatusActive && p.res.Cause != schema.CauseSuperseded
 		switch o := p.req; {
 		case p.id == row.ID:
-		case ends && p.res.Outcome == state.Booked: // a divert
-			until = min(until, req.ifMadeBefore(state.EndOf(left.Slots)))
+		case ends && p.res.Outcome == schema.Booked: // a divert
+			until = min(until, req.ifMadeBefore(schema.EndOf(left.Slots)))
 		case o == nil:
-			if p.res.Outcome != state.Rejected && (ends || p.res.By == req.By.Name) && p.res.At/60+1 >= uint32(req.firstMade()) {
+			if p.res.Outcome != schema.Rejected && (ends || p.res.By == req.By.Name) && p.res.At/60+1 >= uint32(req.firstMade()) {
 				return 0, 0
 			}
 		case o.Op == Release && o.precedes(req): // it may have shortened the booking after that had ended
-		case ends, o.Op == Cancel && p.res.Outcome == state.Applied && mayEdit(row, o):
+		case ends, o.Op == Cancel && p.res.Outcome == schema.Applied && mayEdit(row, o):
 			end := o.changesFrom(0)
 			setIf(&end, o.moment, o.By.Name != row.Owner && o.Site != req.Site && !o.corrects()) // the crew can't have heard of it sooner
-			until = min(until, req.ifMadeBefore(max(end, state.EndOf(left.Slots))))
+			until = min(until, req.ifMadeBefore(max(end, schema.EndOf(left.Slots))))
 		case p.overtakes(req):
 			if later |= o.amends(); o.Op == Release || len(o.Needs) > 0 {
 				until = min(until, o.changesFrom(0))
 			}
 		}
 	}
-	return until % state.MinuteMax, later
+	return until % schema.MinuteMax, later
 }
 
 // overtakes reports whether an edit bounds an earlier one of its session. It does even if it was overtaken itself, and found nothing to change.
 func (p *pastWrite) overtakes(req *Request) bool {
-	return p.req != nil && req.precedes(p.req) && (p.res.Outcome != state.Rejected || p.wasOvertaken() && !p.req.Rewrite)
+	return p.req != nil && req.precedes(p.req) && (p.res.Outcome != schema.Rejected || p.wasOvertaken() && !p.req.Rewrite)
 }
 
 // wasOvertaken reports whether an edit has had no effect only because others came first.
 func (p *pastWrite) wasOvertaken() bool {
-	return p.res.Outcome == state.Rejected && (p.res.Cause == state.CauseSuperseded || p.res.Cause == state.CauseCancelled)
+	return p.res.Outcome == schema.Rejected && (p.res.Cause == schema.CauseSuperseded || p.res.Cause == schema.CauseCancelled)
 }
 
 // ifMadeBefore returns the minute at which a booking has ended, or zero if the request was made only then or later.
-func (r *Request) ifMadeBefore(end state.Minute) state.Minute {
+func (r *Request) ifMadeBefore(end schema.Minute) schema.Minute {
 	if r.believed(r.firstMade()) < end {
 		return end
 	}
@@ -65,8 +66,8 @@ func (r *Request) ifMadeBefore(end state.Minute) state.Minute {
 
 // catchUp gives a row the hours that an overtaken request has left it. It reports whether that has changed the row, and returns
 // the labels that the request may still set if the booking has ended. The log is read only if the request could matter.
-func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Parts) (changed bool, labels Parts) {
-	span := state.Window{Start: req.changesFrom(r.Season().Before), End: req.moment + 1}
+func (rs *Rules) catchUp(r state.Reader, req *Request, row *schema.Row, later Parts) (changed bool, labels Parts) {
+	span := schema.Window{Start: req.changesFrom(r.Season().Before), End: req.moment + 1}
 	if !rs.recalls(req) {
 		return false, 0
 	} else if req.Op == Book {
@@ -75,18 +76,18 @@ func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Par
 		span.Start = max(req.believed(req.firstMade()), r.Season().Before) // it is late only by what it takes within its span
 	}
 	if later&releasedPart != 0 {
-		span.End = state.MinuteMax // only a release can have a moment that is yet to come
+		span.End = schema.MinuteMax // only a release can have a moment that is yet to come
 	}
 	shown, held := inWindow(req.goesOnWith(), span), inWindow(row.Slots, span)
-	relabels := row.Status != state.StatusActive && req.amends()&^slotsPart != 0 && len(held) > 0
+	relabels := row.Status != schema.StatusActive && req.amends()&^slotsPart != 0 && len(held) > 0
 	moves := (req.Op != Amend || len(req.Needs) > 0) && (!sameTime(shown, held) || len(without(req.Shown.Unsettled, row.Slots)) > 0)
 	if !relabels && !moves {
 		return false, 0
 	}
 	until, set := rs.overtakenAt(r, req, row)
 	span.End = min(span.End, until)
-	if taken := inWindow(without(held, shown), span); moves && req.By.Rights >= state.Dispatcher && !req.corrects() && rs.isLate(r, req, row, taken) {
-		span.Start = state.EndOf(before(taken, req.moment))
+	if taken := inWindow(without(held, shown), span); moves && req.By.Rights >= schema.Dispatcher && !req.corrects() && rs.isLate(r, req, row, taken) {
+		span.Start = schema.EndOf(before(taken, req.moment))
 	}
 	if span.End <= span.Start || req.IfVersion != "" && !rs.isUndisturbed(r, req, true) {
 		return false, 0
@@ -103,7 +104,7 @@ func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Par
 
 // forgone returns the time that an edit's booking lacks because the last amend to be shown it was overtaken, and not because that
 // has lost a clash. Such an amend has had its span, and the rest was given up by what overtook it.
-func (rs *Rules) forgone(r state.Reader, req *Request) (forgone []state.Slot) {
+func (rs *Rules) forgone(r state.Reader, req *Request) (forgone []schema.Slot) {
 	if !rs.recalls(req) || len(req.Shown.Unsettled) == 0 {
 		return nil
 	}
@@ -117,7 +118,7 @@ func (rs *Rules) forgone(r state.Reader, req *Request) (forgone []state.Slot) {
 			continue
 		}
 		rest := without(open, since(p.req.goesOnWith(), p.req.changesFrom(0)))
-		if p.res.Cause == state.CauseSuperseded || p.wasOvertaken() {
+		if p.res.Cause == schema.CauseSuperseded || p.wasOvertaken() {
 			forgone = append(forgone, without(open, rest)...)
 		}
 		if open = rest; len(open) == 0 {
@@ -128,8 +129,8 @@ func (rs *Rules) forgone(r state.Reader, req *Request) (forgone []state.Slot) {
 }
 
 // nextAmend returns the earliest moment of the amends with needs that bound a release, or MinuteMax.
-func (rs *Rules) nextAmend(r state.Reader, req *Request) state.Minute {
-	next := state.MinuteMax
+func (rs *Rules) nextAmend(r state.Reader, req *Request) schema.Minute {
+	next := schema.MinuteMax
 	if req.Op == Release && rs.recalls(req) {
 		for p := range rs.history(r, req.Booking) {
 			if p == nil || !p.overtakes(req) || len(p.req.Needs) == 0 {
@@ -147,21 +148,21 @@ func (rs *Rules) nextAmend(r state.Reader, req *Request) state.Minute {
 // isOvertakenRelease is for one of an active booking. An amend that a still later release has overtaken may have left no trace in the state.
 func (rs *Rules) isOvertakenRelease(r state.Reader, w *bayou.Write, req *Request) bool {
 	later := superseded(r, w, req)
-	return later&slotsPart != 0 || later&releasedPart != 0 && rs.nextAmend(r, req) < state.MinuteMax
+	return later&slotsPart != 0 || later&releasedPart != 0 && rs.nextAmend(r, req) < schema.MinuteMax
 }
 
 // splice returns a booking's slots with those that a request was shown in their place, within a span. Where a stretch
 // of the new ones is not free, the booking keeps what it held.
-func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span state.Window) []state.Slot {
+func (m *merge) splice(r state.Reader, req *Request, held []schema.Slot, span schema.Window) []schema.Slot {
 	shown := inWindow(req.goesOnWith(), span)
 	wanted, leaves := without(shown, held), without(without(inWindow(held, span), shown), req.spared)
 	claim := *req
 	if claim.Divert = nil; len(req.Shown.Slots) > 0 {
 		claim.Shown.Slots = wanted // which opens its site's hold
 	}
-	var granted []state.Slot
+	var granted []schema.Slot
 	for _, s := range wanted {
-		if !slices.ContainsFunc(granted, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}, slices.Concat(without(held, leaves), granted)) {
+		if !slices.ContainsFunc(granted, s.Clashes) && m.allFree(r, &claim, []schema.Slot{s}, slices.Concat(without(held, leaves), granted)) {
 			granted = append(granted, s)
 		} else {
 			leaves = append(before(leaves, s.Start), since(leaves, s.End)...)
@@ -169,7 +170,7 @@ func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span sta
 	}
 	held = slices.Clone(without(held, leaves))
 	for _, s := range granted {
-		if i := slices.IndexFunc(held, func(h state.Slot) bool { return h.Resource == s.Resource && h.Start == s.End }); i >= 0 {
+		if i := slices.IndexFunc(held, func(h schema.Slot) bool { return h.Resource == s.Resource && h.Start == s.End }); i >= 0 {
 			s.End, s.Choice = held[i].End, held[i].Choice // a unit that goes on has one slot
 			held = slices.Delete(held, i, i+1)
 		}
@@ -177,40 +178,40 @@ func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span sta
 	}
 	// The slots of the later edit stay first. The rest are in the order of the answer, which is compared with them.
 	answer := req.goesOnWith()
-	rank := func(s state.Slot) int {
+	rank := func(s schema.Slot) int {
 		i := slices.IndexFunc(answer, s.Clashes)
 		setIf(&i, len(answer), i < 0)
 		setIf(&i, -1, s.End > span.End)
 		return i
 	}
-	slices.SortStableFunc(held, func(a, b state.Slot) int { return rank(a) - rank(b) })
+	slices.SortStableFunc(held, func(a, b schema.Slot) int { return rank(a) - rank(b) })
 	return held
 }
 
 // bookUntilCancelled is for a book whose cancel has come ahead. The booking is made, and cancelled, if its crew has worked any of it.
-func (rs *Rules) bookUntilCancelled(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	row := req.newRow(w.ID, state.StatusCancelled)
+func (rs *Rules) bookUntilCancelled(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) {
+	row := req.newRow(w.ID, schema.StatusCancelled)
 	if worked, _ := rs.catchUp(r, req, &row, 0); worked {
-		res.Outcome, res.Cause = state.Booked, state.CauseSuperseded
+		res.Outcome, res.Cause = schema.Booked, schema.CauseSuperseded
 		putRow(res, w, &row).Note = req.Note
 		res.SetKeepsSlots()
 	}
 }
 
 // amendEnded is for an amend of a booking that has been cancelled or diverted.
-func (rs *Rules) amendEnded(r state.Reader, w *bayou.Write, req *Request, res *state.Result, row *state.Row) {
-	if res.Cause = state.CauseCancelled; !mayEdit(row, req) {
+func (rs *Rules) amendEnded(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, row *schema.Row) {
+	if res.Cause = schema.CauseCancelled; !mayEdit(row, req) {
 		return
 	}
 	if moved, parts := rs.catchUp(r, req, row, 0); moved || parts != 0 {
-		res.Outcome, res.Cause = state.Booked, state.CauseSuperseded
+		res.Outcome, res.Cause = schema.Booked, schema.CauseSuperseded
 		putAmended(r, w, req, res, row, parts)
 	}
 }
 
 // shortensEnded is for a cancel or a release of a booking that has ended. It takes from the row the hours that
 // were not worked after all, and reports whether there were any.
-func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at state.Minute) bool {
+func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *schema.Row, at schema.Minute) bool {
 	if !req.keepsPast || !mayEdit(row, req) {
 		return false
 	}
@@ -224,22 +225,22 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 
 // endIfCancelledAhead is for an amend that hands a booking over. If the new owner has cancelled it since, but before
 // the book had arrived, that cancel now ends it.
-func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *state.Result, row *state.Row) {
+func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *schema.Result, row *schema.Row) {
 	book, _ := r.Lookup(row.ID)
 	if !rs.recalls(req) || !slices.ContainsFunc(r.History(row.ID), func(commit uint64) bool { return commit < book.Commit }) {
 		return
 	}
 	for p := range rs.history(r, row.ID) {
-		if p != nil && p.req != nil && p.res.Cause == state.CauseIfOwn && p.res.By == req.For && p.req.believed(p.req.firstMade())+1 >= req.believed(req.firstMade()) {
-			res.Cause, res.Need = state.CauseSuperseded, 0
-			row.Status, row.Slots = state.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
+		if p != nil && p.req != nil && p.res.Cause == schema.CauseIfOwn && p.res.By == req.For && p.req.believed(p.req.firstMade())+1 >= req.believed(req.firstMade()) {
+			res.Cause, res.Need = schema.CauseSuperseded, 0
+			row.Status, row.Slots = schema.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
 		}
 	}
 }
 
 // givenSince returns the time that has passed, of all that other sites have given a booking after an edit was made.
 // The edit's author can't have meant that. Two right clocks can be in neighbouring minutes, so those count as one.
-func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given []state.Slot) {
+func (rs *Rules) givenSince(r state.Reader, req *Request, row *schema.Row) (given []schema.Slot) {
 	made := req.firstMade() + 1
 	if !rs.recalls(req) || made >= req.moment || row.Version == row.ID || row.Version == req.IfVersion {
 		return nil
@@ -249,7 +250,7 @@ func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given
 	if !rs.log.mayBeAmendedAfter(r, row.ID, made) {
 		return nil
 	}
-	var next []state.Slot // as the write after p has left them, if that is such a one
+	var next []schema.Slot // as the write after p has left them, if that is such a one
 	for p := range rs.history(r, row.ID) {
 		if p == nil {
 			break
@@ -259,7 +260,7 @@ func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given
 			continue
 		}
 		given, next = append(given, without(next, left.Slots)...), nil
-		if o := p.req; state.Minute(p.res.At/60) < made {
+		if o := p.req; schema.Minute(p.res.At/60) < made {
 			break
 		} else if o != nil && o.Op == Amend && o.believed(o.firstMade()) > made && o.Site != req.Site && !o.precedes(req) {
 			next = since(left.Slots, o.changesFrom(0))

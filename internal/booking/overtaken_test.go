@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func guarded(version string) func(*Request) { return func(r *Request) { r.IfVersion = version } }
@@ -19,18 +19,18 @@ func TestASessionsEditsLeaveTheSameHoursInAnyOrder(t *testing.T) {
 	for seed := range uint64(500) {
 		rng, f := rand.New(rand.NewPCG(seed, 0)), newFire(t)
 		f.do("a:1", wants("A60-180"), "booked A60-180")
-		want := []state.Slot{{Resource: "A", Window: state.Window{Start: 60, End: 180}}}
+		want := []schema.Slot{{Resource: "A", Window: schema.Window{Start: 60, End: 180}}}
 		var desks []*desk
 		var story []string
 		count := 2 + rng.IntN(4)
-		for f.now = 61; len(desks) < count; f.now += state.Minute(40 * rng.IntN(3)) {
+		for f.now = 61; len(desks) < count; f.now += schema.Minute(40 * rng.IntN(3)) {
 			id, edit := fmt.Sprint("a:", 2+len(desks)), releaseOf("a:1", 0)
-			switch start := f.now + state.Minute(20*rng.IntN(2)); rng.IntN(6) {
+			switch start := f.now + schema.Minute(20*rng.IntN(2)); rng.IntN(6) {
 			case 0:
 				setIf(&edit, cancelOf("a:1"), len(desks) == count-1)
 				want = before(want, f.now)
 			case 1:
-				edit.At = f.now + state.Minute(rng.IntN(200))
+				edit.At = f.now + schema.Minute(rng.IntN(200))
 				want = before(want, edit.At)
 			default:
 				edit = wants(fmt.Sprintf("%c%d-%d", 'A'+rng.IntN(3), start, int(start)+1+rng.IntN(200))).of("a:1")
@@ -95,7 +95,7 @@ func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
 			f.holds("b:1", "A100-150+B60-100")
 		},
 		"a covered amend that leaves the office's unit its hours is called edited": func(f *fire) {
-			terms := &state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"A"}, Window: state.Window{Start: 1, End: 900}, Always: true}
+			terms := &schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"A"}, Window: schema.Window{Start: 1, End: 900}, Always: true}
 			f.do("hold", Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
 			camp := f.leave("camp")
 			camp.setting = Setting{Reach: CutOff, MayCover: true}
@@ -104,7 +104,7 @@ func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
 			f.do("d:1", wants("A60-175", "B120-180").of("a:1").from(dispatcher), "booked A60-175+B120-180")
 			f.now = 150
 			f.rules.Tick(f.now.Time())
-			equal(f.T, "the breach", f.pass(camp.waiting[0]).Breach(), state.CauseEdited)
+			equal(f.T, "the breach", f.pass(camp.waiting[0]).Breach(), schema.CauseEdited)
 		},
 		"a cancel overtakes its book": func(f *fire) {
 			camp := f.leave("camp")
@@ -189,7 +189,7 @@ func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
 }
 
 func TestAnEditTakesOnlyHoursThatItCouldHaveMeant(t *testing.T) {
-	releasedThenGiven := func(site string, given, committed state.Minute, want string) func(*fire) {
+	releasedThenGiven := func(site string, given, committed schema.Minute, want string) func(*fire) {
 		return func(f *fire) {
 			camp, other := f.leave("camp"), f.leave(site)
 			camp.send("a:2", releaseOf("a:1", 0), "applied A60-100")

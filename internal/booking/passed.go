@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -34,7 +35,7 @@ func markOf(s string) uint16 { return uint16(sumOf(s)) }
 
 // clientOf returns the name that is marked for a booking. All ids without a client share one.
 func clientOf(id string) string {
-	if !state.IsCounted(id) {
+	if !schema.IsCounted(id) {
 		return ":"
 	}
 	return id[:strings.LastIndexByte(id, ':')+1]
@@ -47,7 +48,7 @@ func mayFree(body string) bool {
 }
 
 func diverts(attributes string) bool {
-	for in := state.ReadRow(attributes); in.Rest() != ""; in.Text() {
+	for in := schema.ReadRow(attributes); in.Rest() != ""; in.Text() {
 		if in.Byte() == tagDivert {
 			return true
 		}
@@ -57,7 +58,7 @@ func diverts(attributes string) bool {
 
 // freesOf names those whose bookings a request may free. A crew frees only its own.
 func (r *Request) freesOf() []string {
-	if r.By.Rights < state.Dispatcher {
+	if r.By.Rights < schema.Dispatcher {
 		return []string{r.By.Name}
 	}
 	names := r.named()
@@ -95,7 +96,7 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 		}
 	}
 	if len(marks) <= 2*marksMax {
-		hint = state.AppendText([]byte{0}, string(state.AppendText(nil, string(marks))))
+		hint = schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(marks))))
 	}
 	hint = binary.AppendUvarint(hint, uint64(len(last)))
 	for _, s := range slices.Sorted(maps.Keys(last)) {
@@ -106,10 +107,10 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 
 // readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the marks last, and marks bookings by their own ids.
 func readPassed(hint string) passed {
-	p, in, marksFirst := passed{last: bayou.Vector{}}, state.ReadRow(hint), strings.HasPrefix(hint, "\x00")
+	p, in, marksFirst := passed{last: bayou.Vector{}}, schema.ReadRow(hint), strings.HasPrefix(hint, "\x00")
 	if marksFirst {
 		in.Byte()
-		inner := state.ReadRow(in.Text())
+		inner := schema.ReadRow(in.Text())
 		p.marks = inner.Text()
 	}
 	for range in.Count(len(hint)) {
@@ -127,7 +128,7 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	if !IsUrgent(w) {
 		return ""
 	}
-	var res state.Result
+	var res schema.Result
 	req := rs.loadIfAllowed(r, w)
 	if req == nil || req.AnswerOf.Seq <= r.Passed(req.AnswerOf.Stream) || req.Shown.Stands || res.Decode(result) != nil {
 		return ""
@@ -137,7 +138,7 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	if !p.waits(r) || !p.mayHelp(r, w.ID, req, &res) && !p.mayBreak(req, &res) {
 		return ""
 	}
-	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
+	return (&schema.Result{Outcome: schema.Declined, By: res.By, At: res.At}).Encode()
 }
 
 // waits reports whether some of the writes have yet to commit.
@@ -152,11 +153,11 @@ func (p *passed) waits(r state.Reader) bool {
 
 // mayHelp reports whether a request is rejected now, and might not be after the writes. If its camp has
 // rejected it too, with those writes in its view, the crew gets what it was shown.
-func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *state.Result) bool {
+func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *schema.Result) bool {
 	switch {
-	case res.Outcome != state.Rejected || req.Shown.Known && len(req.Shown.Slots) == 0:
+	case res.Outcome != schema.Rejected || req.Shown.Known && len(req.Shown.Slots) == 0:
 		return false
-	case res.Cause == state.CauseFilled:
+	case res.Cause == schema.CauseFilled:
 		rival, _ := req.rival(r, id)
 		return p.mayEnd(r, rival)
 	case !needCauses[res.Cause]:
@@ -175,10 +176,10 @@ func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *state.Res
 }
 
 // mayFree is false if a slot has nothing in it but bookings that the writes leave alone.
-func (p *passed) mayFree(r state.Reader, resource string, w state.Window) bool {
+func (p *passed) mayFree(r state.Reader, resource string, w schema.Window) bool {
 	cause, claims := r.Obstacle(resource, w, ""), r.Claims(resource, w, claimsJudgedMax)
 	limited := len(r.LimitsOn(nil, resource)) > 0 // so a booking at any other time may be in the way
-	return cause != state.CauseNone && cause != state.CauseHeld || limited || len(r.HoldsOn(resource, w)) > 0 || len(claims) == claimsJudgedMax ||
+	return cause != schema.CauseNone && cause != schema.CauseHeld || limited || len(r.HoldsOn(resource, w)) > 0 || len(claims) == claimsJudgedMax ||
 		slices.ContainsFunc(claims, func(c state.Claim) bool { return p.mayEnd(r, c.Booking) })
 }
 
@@ -188,13 +189,13 @@ func (p *passed) mayEnd(r state.Reader, booking string) bool {
 
 // mayBreak reports whether a request has lost its first choice, or what it asks to keep, and gets time that it was
 // not shown on a unit which the writes may take out of service. Its camp has seen to the first choice itself.
-func (p *passed) mayBreak(req *Request, res *state.Result) bool {
-	lost := needCauses[res.Cause] && !(req.Op == Amend && res.Cause == state.CausePast) || req.keepsSlots()
-	if res.Outcome != state.Booked || res.Cause == state.CauseSuperseded || len(req.Needs) == 0 || !lost {
+func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
+	lost := needCauses[res.Cause] && !(req.Op == Amend && res.Cause == schema.CausePast) || req.keepsSlots()
+	if res.Outcome != schema.Booked || res.Cause == schema.CauseSuperseded || len(req.Needs) == 0 || !lost {
 		return false
 	}
-	fresh := since(without(res.Slots(), req.Shown.Slots), state.Minute(res.At/60)+1)
-	return slices.ContainsFunc(fresh, func(s state.Slot) bool { return p.has(fold.Key(s.Resource)) })
+	fresh := since(without(res.Slots(), req.Shown.Slots), schema.Minute(res.At/60)+1)
+	return slices.ContainsFunc(fresh, func(s schema.Slot) bool { return p.has(fold.Key(s.Resource)) })
 }
 
 func (p *passed) has(name string) bool {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -27,12 +29,12 @@ const absenceUnits = 30
 func (a *longAbsence) unit() string { return fmt.Sprint("T-", a.IntN(absenceUnits)) }
 
 func (a *longAbsence) put(unit string) Request {
-	return Request{Op: Put, Resource: state.Resource{ID: unit, Kind: "tender", InService: a.IntN(10) > 0, At: state.Point{Lat: 1 + a.Int32N(1e7), Lon: 1}}}
+	return Request{Op: Put, Resource: schema.Resource{ID: unit, Kind: "tender", InService: a.IntN(10) > 0, At: geo.Point{Lat: 1 + a.Int32N(1e7), Lon: 1}}}
 }
 
 func (a *longAbsence) needs() []Need {
-	start := state.Minute(30 * (100 + a.IntN(24)))
-	n := Need{Resource: a.unit(), Window: state.Window{Start: start, End: start + 60}}
+	start := schema.Minute(30 * (100 + a.IntN(24)))
+	n := Need{Resource: a.unit(), Window: schema.Window{Start: start, End: start + 60}}
 	for range a.IntN(3) {
 		n.Else = append(n.Else, []Fallback{{Resource: a.unit()}, {Shift: 60}, {Shift: 30, Until: 90}, {Kind: "tender", WithinM: 20_000}}[a.IntN(4)])
 	}
@@ -53,7 +55,7 @@ func (a *longAbsence) draw(client int, known *[]string) (string, Request) {
 	default:
 		*known = append(*known, id)
 	}
-	r.By, r.Accepted = state.Author{Name: fmt.Sprint("user", client), Rights: []state.Rights{state.Dispatcher, state.Crew}[client%2]}, 1
+	r.By, r.Accepted = schema.Author{Name: fmt.Sprint("user", client), Rights: []schema.Rights{schema.Dispatcher, schema.Crew}[client%2]}, 1
 	return id, r
 }
 
@@ -83,7 +85,7 @@ func (a *longAbsence) atCamp(id string, r Request) {
 }
 
 func byDispatch(r Request) Request {
-	r.By, r.Accepted = state.Author{Name: "dispatch", Rights: state.Dispatcher}, 1
+	r.By, r.Accepted = schema.Author{Name: "dispatch", Rights: schema.Dispatcher}, 1
 	return r
 }
 
@@ -113,7 +115,7 @@ func drawAbsence(t *testing.T, seed uint64) *longAbsence {
 
 // express returns the express copy of a new book, or nil if that queues.
 func (a *longAbsence) express(needs []Need, keep bool) (*bayou.Write, *Request) {
-	r, ordinary := &Request{Op: Book, Needs: needs, Keep: keep, By: state.Author{Name: "hurried"}}, bayou.Name{Stream: 2, Seq: 10_000}
+	r, ordinary := &Request{Op: Book, Needs: needs, Keep: keep, By: schema.Author{Name: "hurried"}}, bayou.Name{Stream: 2, Seq: 10_000}
 	r.Accepted = 1
 	a.rules.Offer(a.view, ordinary, "urgent", r, Setting{Reach: CutOff})
 	b := Backlog{Committed: a.camp, Tentative: a.view, InView: func(bayou.Name) bool { return true }, Whole: true, Writes: a.backlog, Index: &a.index}
@@ -125,10 +127,10 @@ func (a *longAbsence) express(needs []Need, keep bool) (*bayou.Write, *Request) 
 }
 
 // decide returns the slot that a write would get at the primary now, if any, and whether that would decline it.
-func (a *longAbsence) decide(w *bayou.Write) (got state.Slot, declined bool) {
-	var res state.Result
+func (a *longAbsence) decide(w *bayou.Write) (got schema.Slot, declined bool) {
+	var res schema.Result
 	result, _ := a.rules.Decide(a.primary, w)
-	if res.Decode(result) == nil && res.Outcome == state.Booked {
+	if res.Decode(result) == nil && res.Outcome == schema.Booked {
 		got = res.Slots()[0]
 	}
 	return got, a.rules.Declines(a.primary, w, result) != ""
@@ -138,13 +140,13 @@ func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) 
 	met := map[string]int{}
 	for seed := range uint64(12) {
 		a := drawAbsence(t, seed)
-		isBroken := func(s state.Slot) bool { return a.view.Obstacle(s.Resource, s.Window, "") == state.CauseOutOfService }
+		isBroken := func(s schema.Slot) bool { return a.view.Obstacle(s.Resource, s.Window, "") == schema.CauseOutOfService }
 		var later []func()
 		for _, waiting := range a.backlog.streams[2] {
 			needs := a.needs()
 			w, r := a.express(needs, a.IntN(2) == 0)
 			if w == nil {
-				if met["queued"]++; !isBroken(state.Slot{Resource: needs[0].Resource, Window: needs[0].Window}) {
+				if met["queued"]++; !isBroken(schema.Slot{Resource: needs[0].Resource, Window: needs[0].Window}) {
 					t.Fatalf("seed %d: %+v queues, though its unit is in service", seed, needs)
 				}
 			} else if got, declined := a.decide(w); got.Resource != "" {
@@ -175,20 +177,20 @@ func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) 
 func (a *longAbsence) stillBreaks(unit string) bool {
 	return slices.ContainsFunc(a.backlog.waiting(), func(w *bayou.Write) bool {
 		var r Request
-		return r.Decode(w.Body) == nil && r.Op == Put && r.Resource.ID == unit && !r.Resource.InService && r.By.Rights >= state.Dispatcher
+		return r.Decode(w.Body) == nil && r.Op == Put && r.Resource.ID == unit && !r.Resource.InService && r.By.Rights >= schema.Dispatcher
 	})
 }
 
 // The hint once had room for 128 marks, and said nothing at all behind a backlog that took more units out of service.
 func TestManyBrokenUnitsDoNotMakeAClashWait(t *testing.T) {
-	a, window := newLongAbsence(0), state.Window{Start: 600, End: 660}
+	a, window := newLongAbsence(0), schema.Window{Start: 600, End: 660}
 	for i := range 300 {
-		unit := state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}
+		unit := schema.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}
 		a.atOffice(t, unit.ID, byDispatch(Request{Op: Put, Resource: unit}), a.camp)
 	}
 	a.atOffice(t, "office:1", byDispatch(Request{Op: Book, Needs: []Need{{Resource: "T-0", Window: window}}}))
 	for i := 2; i < 300; i++ {
-		a.atCamp(fmt.Sprint("camp:", i), byDispatch(Request{Op: Put, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender"}}))
+		a.atCamp(fmt.Sprint("camp:", i), byDispatch(Request{Op: Put, Resource: schema.Resource{ID: fmt.Sprint("T-", i), Kind: "tender"}}))
 	}
 	for fallback, waits := range map[string]bool{"T-0": false, "T-1": false, "T-2": true} {
 		w, _ := a.express([]Need{{Resource: "T-0", Window: window, Else: []Fallback{{Resource: fallback}}}}, false)
@@ -212,8 +214,8 @@ func TestTheHintsOfRelease031AreUnderstood(t *testing.T) {
 		{"", false, false},
 	} {
 		for inWay, waits := range map[string]bool{"old:1": c.old, "office:1": c.others} {
-			a, r := newLongAbsence(0), byDispatch(Request{Op: Book, Needs: []Need{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}})
-			a.atOffice(t, "T-1", byDispatch(Request{Op: Put, Resource: state.Resource{ID: "T-1", Kind: "tender", InService: true}}))
+			a, r := newLongAbsence(0), byDispatch(Request{Op: Book, Needs: []Need{{Resource: "T-1", Window: schema.Window{Start: 600, End: 660}}}})
+			a.atOffice(t, "T-1", byDispatch(Request{Op: Put, Resource: schema.Resource{ID: "T-1", Kind: "tender", InService: true}}))
 			a.atOffice(t, inWay, r)
 			w := &bayou.Write{Name: bayou.Name{Stream: 3, Seq: 1}, ID: "urgent", Body: r.Express(bayou.Name{Stream: 2, Seq: 2}, c.hint).Encode()}
 			if _, declined := a.decide(w); declined != waits {
@@ -224,7 +226,7 @@ func TestTheHintsOfRelease031AreUnderstood(t *testing.T) {
 }
 
 func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing.T) {
-	on := func(unit string) []Need { return []Need{{Resource: unit, Window: state.Window{Start: 600, End: 660}}} }
+	on := func(unit string) []Need { return []Need{{Resource: unit, Window: schema.Window{Start: 600, End: 660}}} }
 	for _, others := range []int{0, 256, 2 * marksMax} {
 		for _, c := range []struct {
 			broken, gets string
@@ -238,13 +240,13 @@ func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing
 		} {
 			a := newLongAbsence(0)
 			for i := range int32(4) {
-				unit := state.Resource{ID: fmt.Sprint("T-", i+1), Kind: "tender", InService: true, At: state.Point{Lat: 1e4 * i}}
+				unit := schema.Resource{ID: fmt.Sprint("T-", i+1), Kind: "tender", InService: true, At: geo.Point{Lat: 1e4 * i}}
 				a.atOffice(t, unit.ID, byDispatch(Request{Op: Put, Resource: unit}), a.camp)
 			}
 			for _, unit := range c.taken {
 				a.atOffice(t, "office:"+unit, byDispatch(Request{Op: Book, Needs: on(unit)}))
 			}
-			a.atCamp("camp:0", byDispatch(Request{Op: OutOfService, Resource: state.Resource{ID: c.broken}, Window: state.Window{End: 900}}))
+			a.atCamp("camp:0", byDispatch(Request{Op: OutOfService, Resource: schema.Resource{ID: c.broken}, Window: schema.Window{End: 900}}))
 			for i := range others {
 				a.atCamp(fmt.Sprint("camp:", 1+i), byDispatch(Request{Op: Cancel, Booking: fmt.Sprint("old", i, ":1")}))
 			}

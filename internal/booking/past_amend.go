@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // refill is fill for an amend at PastLevel. The booking's slots are one for each need, and then the rest of its worked time.
 // A need that is over has a slot only if it restates what was worked.
-func (m *merge) refill(r state.Reader, req *Request, res *state.Result) {
+func (m *merge) refill(r state.Reader, req *Request, res *schema.Result) {
 	row, _ := r.Row(req.Booking)
 	cut := req.changesFrom(r.Season().Before)
 	held := m.regain(r, req, &row, cut)
@@ -23,7 +24,7 @@ func (m *merge) refill(r state.Reader, req *Request, res *state.Result) {
 	*open = *req
 	open.Needs = slices.DeleteFunc(append(needs, req.Needs...), func(n Need) bool { return n.End <= cut })
 	open.Shown.Slots = req.shownFrom(shown, cut)
-	setIf(&open.Shown.Cause, state.CauseNone, open.Shown.Cause == state.CausePast)
+	setIf(&open.Shown.Cause, schema.CauseNone, open.Shown.Cause == schema.CausePast)
 	if m.kept = nil; len(r.Limits()) > 0 {
 		m.kept = req.retains(held, r.Season().Before)
 	}
@@ -33,44 +34,44 @@ func (m *merge) refill(r state.Reader, req *Request, res *state.Result) {
 			res.Need++
 		}
 	}
-	if res.Outcome != state.Booked {
+	if res.Outcome != schema.Booked {
 		return
 	}
 
 	worked := req.worked(held, cut)
-	if req.Rewrite && slices.ContainsFunc(m.slots, func(s state.Slot) bool { return s.Choice != 0 }) {
+	if req.Rewrite && slices.ContainsFunc(m.slots, func(s schema.Slot) bool { return s.Choice != 0 }) {
 		worked = without(before(held, max(cut, req.countsFrom())), m.slots) // a fallback corrects nothing
 	}
 	slots, differs := req.withWorked(m.slots, worked, cut)
-	if m.slots = slots; differs >= 0 && res.Cause == state.CauseNone {
-		res.Cause, res.Need = state.CausePast, uint8(differs)
+	if m.slots = slots; differs >= 0 && res.Cause == schema.CauseNone {
+		res.Cause, res.Need = schema.CausePast, uint8(differs)
 	}
 	if differs >= 0 && len(open.Needs) == 0 { // it would only end the booking, which is not what it asks for
-		res.Outcome = state.Rejected
+		res.Outcome = schema.Rejected
 	}
 }
 
 // withWorked puts the slots that the needs were granted from a minute on together with the worked time. A unit that goes on has one slot for both.
 // It also returns the first need that asks for earlier time which was not worked, or -1.
-func (r *Request) withWorked(granted, worked []state.Slot, cut state.Minute) (slots []state.Slot, differs int) {
+func (r *Request) withWorked(granted, worked []schema.Slot, cut schema.Minute) (slots []schema.Slot, differs int) {
 	differs = slices.IndexFunc(r.Needs, func(n Need) bool {
-		return n.Start < cut && !liesWithin(state.Slot{Resource: n.Resource, Window: state.Window{Start: n.Start, End: min(n.End, cut)}}, worked)
+		return n.Start < cut && !liesWithin(schema.Slot{Resource: n.Resource, Window: schema.Window{Start: n.Start, End: min(n.End, cut)}}, worked)
 	})
 	if len(worked) == 0 {
 		return granted, differs
 	}
 	rest := without(worked, granted)
 	for _, n := range r.Needs {
-		if restated := (state.Slot{Resource: n.Resource, Window: n.Window}); n.End > cut {
+		if restated := (schema.Slot{Resource: n.Resource, Window: n.Window}); n.End > cut {
 			slots, granted = append(slots, granted[0]), granted[1:]
 		} else if liesWithin(restated, rest) {
-			slots, rest = append(slots, restated), without(rest, []state.Slot{restated})
+			slots, rest = append(slots, restated), without(rest, []schema.Slot{restated})
 		}
 	}
 	for i := range slots {
 		s := &slots[i]
 		for s.End > cut {
-			j := slices.IndexFunc(rest, func(w state.Slot) bool { return w.Resource == s.Resource && w.End == s.Start })
+			j := slices.IndexFunc(rest, func(w schema.Slot) bool { return w.Resource == s.Resource && w.End == s.Start })
 			if j < 0 {
 				break
 			}
@@ -83,11 +84,11 @@ func (r *Request) withWorked(granted, worked []state.Slot, cut state.Minute) (sl
 
 // shownFrom appends the slot that was shown for each need which is not over at a minute, as it would be from then on.
 // It appends nothing unless all have one.
-func (r *Request) shownFrom(slots []state.Slot, cut state.Minute) []state.Slot {
+func (r *Request) shownFrom(slots []schema.Slot, cut schema.Minute) []schema.Slot {
 	shown, made := r.Shown.Slots, r.firstMade()
 	for i := range r.Needs {
 		n := &r.Needs[i]
-		var slot state.Slot
+		var slot schema.Slot
 		var ok bool
 		if len(shown) > 0 && (n.End > made || shown[0].End <= made || r.Rewrite) {
 			slot, ok = n.whole(shown[0])
@@ -109,7 +110,7 @@ func (r *Request) shownFrom(slots []state.Slot, cut state.Minute) []state.Slot {
 }
 
 // whole returns the choice of the need that a slot stands for, whatever the slot's start.
-func (n *Need) whole(s state.Slot) (state.Slot, bool) {
+func (n *Need) whole(s schema.Slot) (schema.Slot, bool) {
 	s.Start = s.End - 1
 	p, ok := n.Pick(s)
 	choice, _ := n.Slot(p)
@@ -118,9 +119,9 @@ func (n *Need) whole(s state.Slot) (state.Slot, bool) {
 }
 
 // couldRefill reports whether refill could give the request some slots, in some state and at some moment.
-func (r *Request) couldRefill(slots []state.Slot) bool {
+func (r *Request) couldRefill(slots []schema.Slot) bool {
 	last := slices.MaxFunc(r.Needs, func(a, b Need) int { return cmp.Compare(a.End, b.End) }) // the others may be over
-	return slices.ContainsFunc(slots[:min(len(slots), len(r.Needs))], func(s state.Slot) bool {
+	return slices.ContainsFunc(slots[:min(len(slots), len(r.Needs))], func(s schema.Slot) bool {
 		_, ok := last.whole(s)
 		return ok || len(r.Needs) > 1 && s.Overlaps(last.Window) && fold.Same(s.Resource, last.Resource) // two needs may restate the same time
 	})

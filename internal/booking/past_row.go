@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file has the rows of the hints that belong to PastLevel. An earlier release passes them on unread.
@@ -44,34 +44,34 @@ func (r *Request) isShownInFull() bool {
 
 // appendInFull appends the cause, the slots and any cover of such an answer.
 func (r *Request) appendInFull(b []byte) []byte {
-	return r.Shown.Cover.append(state.AppendSlots(append(b, byte(r.Shown.Cause)), r.Shown.Slots))
+	return r.Shown.Cover.append(schema.AppendSlots(append(b, byte(r.Shown.Cause)), r.Shown.Slots))
 }
 
-func (r *Request) readInFull(in *state.RowReader) bool {
-	shown := Shown{Known: true, Code: in.Text(), Cause: state.Cause(in.Byte()), Slots: in.Slots(nil), Cover: readCover(in)}
-	sound := in.Done() && !r.Shown.Known && r.Op == Amend && (shown.Cause == state.CauseNone || needCauses[shown.Cause]) &&
+func (r *Request) readInFull(in *schema.RowReader) bool {
+	shown := Shown{Known: true, Code: in.Text(), Cause: schema.Cause(in.Byte()), Slots: in.Slots(nil), Cover: readCover(in)}
+	sound := in.Done() && !r.Shown.Known && r.Op == Amend && (shown.Cause == schema.CauseNone || needCauses[shown.Cause]) &&
 		(shown.Code == "" || len(shown.Code) == codeBytes) && haveNames(shown.Slots) && r.CouldFill(shown.Slots) && !r.couldPick(shown.Slots)
 	return setIf(&r.Shown, shown, sound)
 }
 
-func (r *Request) readUnsettled(in *state.RowReader) bool {
+func (r *Request) readUnsettled(in *schema.RowReader) bool {
 	slots := in.Slots(nil)
 	sound := in.Done() && r.Op.IsStep() && r.Op != Book && len(slots) > 0 && len(slots) <= unsettledMax && haveNames(slots)
 	return setIf(&r.Shown.Unsettled, slots, sound)
 }
 
-func haveNames(slots []state.Slot) bool {
-	return !slices.ContainsFunc(slots, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil })
+func haveNames(slots []schema.Slot) bool {
+	return !slices.ContainsFunc(slots, func(s schema.Slot) bool { return checkName("", s.Resource, NameMax) != nil })
 }
 
 func (c Cover) append(b []byte) []byte {
 	if c.Hold == "" {
 		return b
 	}
-	return binary.AppendUvarint(state.AppendText(b, c.Hold), c.Opened)
+	return binary.AppendUvarint(schema.AppendText(b, c.Hold), c.Opened)
 }
 
-func readCover(in *state.RowReader) (c Cover) {
+func readCover(in *schema.RowReader) (c Cover) {
 	if in.Rest() != "" {
 		c = Cover{in.Text(), in.Uint64()}
 		in.Require(checkID("", c.Hold) == nil)

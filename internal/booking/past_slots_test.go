@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"emberline/internal/changes"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // dailyShifts returns as many needs as a write may have, each from some minute of its day.
@@ -33,8 +33,8 @@ func TestGivingBackTheMiddleOfManyShifts(t *testing.T) {
 }
 
 func TestManySlotsNeedLevel4AndShortNames(t *testing.T) {
-	slots := func(n, nameBytes int) []state.Slot {
-		return slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", nameBytes), Window: theHour}}, n)
+	slots := func(n, nameBytes int) []schema.Slot {
+		return slices.Repeat([]schema.Slot{{Resource: strings.Repeat("x", nameBytes), Window: theHour}}, n)
 	}
 	level3, level4 := Request{}, Request{timing: timing{keepsPast: true}}
 	equal(t, "what fits", []bool{
@@ -44,5 +44,5 @@ func TestManySlotsNeedLevel4AndShortNames(t *testing.T) {
 
 	f := newFire(t)
 	f.rules.FirstLevel = 3
-	f.do("a:1", Request{Op: Seen, By: ana, Marks: []changes.Mark{{Booking: "a:0", Owner: state.NameHash(ana.Name), Slots: slots(33, 1)}}}, "rejected malformed")
+	f.do("a:1", Request{Op: Seen, By: ana, Marks: []changes.Mark{{Booking: "a:0", Owner: schema.NameHash(ana.Name), Slots: slots(33, 1)}}}, "rejected malformed")
 }

@@ -3,7 +3,7 @@ package booking
 import (
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func rewriting(r *Request) { r.Rewrite = true }
@@ -26,18 +26,18 @@ func TestAnAmendChangesOnlyTimeFromItsMoment(t *testing.T) {
 	for name, c := range map[string]struct {
 		amend Request
 		want  string
-		cause state.Cause
+		cause schema.Cause
 	}{
-		"another unit":            {wants("B60-200"), "booked B100-200+A60-100", state.CausePast},
+		"another unit":            {wants("B60-200"), "booked B100-200+A60-100", schema.CausePast},
 		"one that comes later":    {wants("B140-200"), "booked B140-200+A60-100", 0},
 		"the same unit from now":  {wants("A100-200"), "booked A60-200", 0},
 		"a later start":           {wants("A90-200"), "booked A60-200", 0},
-		"an earlier start":        {wants("A30-200"), "booked A60-200", state.CausePast},
+		"an earlier start":        {wants("A30-200"), "booked A60-200", schema.CausePast},
 		"the past restated":       {wants("A60-100", "B100-200"), "booked A60-100+B100-200", 0},
-		"restated by a slow hand": {wants("A60-70", "B70-200"), "booked A60-70+B100-200+A70-100", state.CausePast},
-		"restated wrongly":        {wants("C60-100", "B100-200"), "booked B100-200+A60-100", state.CausePast},
+		"restated by a slow hand": {wants("A60-70", "B70-200"), "booked A60-70+B100-200+A70-100", schema.CausePast},
+		"restated wrongly":        {wants("C60-100", "B100-200"), "booked B100-200+A60-100", schema.CausePast},
 		"only what was worked":    {wants("A60-80"), "booked A60-80+A80-100", 0},
-		"only what was not":       {wants("B60-80"), "rejected past", state.CausePast},
+		"only what was not":       {wants("B60-80"), "rejected past", schema.CausePast},
 		"a rewrite":               {wants("B70-200").with(rewriting), "booked B70-200", 0},
 	} {
 		shiftStories(t, map[string]func(f *fire){name: func(f *fire) {
@@ -84,7 +84,7 @@ func TestWorkedTimeOutlivesEveryEdit(t *testing.T) {
 			f.do("a:2", wants("B102-180", "A60-102").of("a:1"), "booked B102-180+A60-102")
 		},
 		"no edit reaches into a closed season": func(f *fire) {
-			f.do("close", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: 80}, "applied")
+			f.do("close", Request{Op: Archive, By: schema.Author{Name: "root", Rights: schema.Admin}, Before: 80}, "applied")
 			f.do("a:2", wants("A60-200").of("a:1"), "booked A60-200")
 			f.do("a:3", wants("B60-200").of("a:1").with(rewriting), "booked B80-200+A60-80")
 			f.do("a:4", cancelOf("a:1").with(rewriting), "applied")
@@ -242,7 +242,7 @@ func TestEditsAcrossTheRaisingOfTheLevel(t *testing.T) {
 	camp := f.leave("camp")
 	camp.send("a:5", wants("A80-180").of("a:1").with(rewriting), "booked A80-180")
 	camp.send("p", planning("s:", anyway(cancelOf("a:2"), cancelOf("a:3").with(rewriting))), "0: [] []")
-	f.do("raise", Request{Op: Upgrade, By: state.Author{Name: "root", Rights: state.Admin}, Level: PastLevel}, "applied")
+	f.do("raise", Request{Op: Upgrade, By: schema.Author{Name: "root", Rights: schema.Admin}, Level: PastLevel}, "applied")
 	camp.returns("booked A80-180", "0: [] []")
 	f.holds("a:2", "B60-100")
 	f.holds("a:3", "")

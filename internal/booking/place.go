@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -13,7 +14,7 @@ import (
 
 const (
 	// PlaceGrid is what a place is rounded to, which moves it by up to 32 m. A coordinate then has placeBits.
-	PlaceGrid  = state.Degree / 2500
+	PlaceGrid  = geo.Degree / 2500
 	placeBits  = 20
 	placeBytes = 2 * placeBits / 8
 	// placesMax is for the units of a large plan. Any more have no place.
@@ -21,15 +22,15 @@ const (
 )
 
 // OnGrid rounds a position to a place.
-func OnGrid(p state.Point) state.Point {
+func OnGrid(p geo.Point) geo.Point {
 	round := func(c int32) int32 { return (c + c%PlaceGrid) / PlaceGrid * PlaceGrid }
-	return state.Point{Lat: round(p.Lat), Lon: round(p.Lon)}
+	return geo.Point{Lat: round(p.Lat), Lon: round(p.Lon)}
 }
 
 // A Place says where a wanted unit was when a request was accepted. The zero point stands for an unknown unit.
 type Place struct {
 	Resource string
-	At       state.Point
+	At       geo.Point
 }
 
 // Places returns one for each name that the needs of a request or of its steps want, in the order in which they first do.
@@ -73,7 +74,7 @@ func (r *Request) assign(places []Place) {
 func (r *Request) locate(view state.Reader) {
 	places := r.appendPlacesOf(make([]Place, 0, 4))
 	for i := range places {
-		if p := &places[i]; p.At == (state.Point{}) {
+		if p := &places[i]; p.At == (geo.Point{}) {
 			id, _ := view.Spelling(p.Resource)
 			unit, _, _ := view.Resource(id)
 			p.At = OnGrid(unit.At)
@@ -88,7 +89,7 @@ func (r *Request) appendPlaces(b []byte) []byte {
 	for _, p := range r.appendPlacesOf(make([]Place, 0, 4)) {
 		field := func(c int32) uint64 { return uint64(c/PlaceGrid) % (1 << placeBits) }
 		row = binary.LittleEndian.AppendUint64(row, field(p.At.Lat)<<placeBits|field(p.At.Lon))[:len(row)+placeBytes]
-		known = known || p.At != state.Point{}
+		known = known || p.At != geo.Point{}
 	}
 	if !known {
 		return row[:len(b)]
@@ -106,20 +107,20 @@ func (r *Request) readPlaces(value string) (sound bool) {
 		copy(word[:placeBytes], value[placeBytes*i:])
 		fields := int64(binary.LittleEndian.Uint64(word[:]))
 		lat, lon := fields<<(64-2*placeBits)>>(64-placeBits)*PlaceGrid, fields<<(64-placeBits)>>(64-placeBits)*PlaceGrid
-		if max(lat, -lat) > 90*state.Degree || max(lon, -lon) > 180*state.Degree {
+		if max(lat, -lat) > 90*geo.Degree || max(lon, -lon) > 180*geo.Degree {
 			return false
 		}
-		places[i].At = state.Point{Lat: int32(lat), Lon: int32(lon)}
-		sound = sound || places[i].At != state.Point{}
+		places[i].At = geo.Point{Lat: int32(lat), Lon: int32(lon)}
+		sound = sound || places[i].At != geo.Point{}
 	}
 	r.assign(places)
 	return sound
 }
 
 // askedAt returns where a need's unit was when the crew asked, as exactly as that is known. It reports whether the unit has left since.
-func (n *Need) askedAt(view state.Reader) (at state.Point, left bool) {
+func (n *Need) askedAt(view state.Reader) (at geo.Point, left bool) {
 	unit, _, _ := view.Resource(n.Resource)
-	if n.Place == (state.Point{}) || n.Place == OnGrid(unit.At) {
+	if n.Place == (geo.Point{}) || n.Place == OnGrid(unit.At) {
 		return unit.At, false
 	}
 	return n.Place, true
@@ -133,7 +134,7 @@ func LacksPlace(needs []Need) bool {
 }
 
 // incidentPlace returns where the incident is that a book or an amend leaves its booking with, or nil if that is not registered.
-func (r *Request) incidentPlace(view state.Reader) *state.Point {
+func (r *Request) incidentPlace(view state.Reader) *geo.Point {
 	if len(view.Incidents()) == 0 {
 		return nil
 	} else if r.Op == Book || r.Sets&IncidentPart != 0 {
@@ -143,7 +144,7 @@ func (r *Request) incidentPlace(view state.Reader) *state.Point {
 	return placeOf(view, row.Incident)
 }
 
-func placeOf(view state.Reader, incident string) *state.Point {
+func placeOf(view state.Reader, incident string) *geo.Point {
 	if i := view.Incident(incident); i != nil {
 		return &i.At
 	}
@@ -152,7 +153,7 @@ func placeOf(view state.Reader, incident string) *state.Point {
 
 // located returns needs with the places at which their request is to be filled. A place that the crew has named comes first,
 // and then that of the incident, which may be nil.
-func located(view state.Reader, needs []Need, incident *state.Point) []Need {
+func located(view state.Reader, needs []Need, incident *geo.Point) []Need {
 	needs = slices.Clone(needs)
 	for i := range needs {
 		n := &needs[i]

@@ -3,26 +3,28 @@ package booking
 import (
 	"testing"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
 var (
-	atCamp      = state.PointAt(44.00012, -121.00012)
-	atOtherFire = state.PointAt(39.5, -122.3)
+	atCamp      = geo.PointAt(44.00012, -121.00012)
+	atOtherFire = geo.PointAt(39.5, -122.3)
 )
 
 // twoFires has A and B at a camp, and C at a fire that is 500 km away.
 func twoFires(t *testing.T) *fire {
 	f := newFire(t)
-	for unit, at := range map[string]state.Point{"A": atCamp, "B": atCamp, "C": atOtherFire} {
+	for unit, at := range map[string]geo.Point{"A": atCamp, "B": atCamp, "C": atOtherFire} {
 		f.sends(unit, at)
 	}
 	return f
 }
 
-func (f *fire) sends(unit string, to state.Point) {
+func (f *fire) sends(unit string, to geo.Point) {
 	f.Helper()
-	f.do("move-"+unit+string(rune('a'+f.commits)), Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: unit, At: to}}, "applied")
+	f.do("move-"+unit+string(rune('a'+f.commits)), Request{Op: Move, By: dispatcher, Resource: schema.Resource{ID: unit, At: to}}, "applied")
 }
 
 // takesAway books A for another crew, and sends it to the other fire.
@@ -31,7 +33,7 @@ func (f *fire) takesAway() {
 	f.sends("A", atOtherFire)
 }
 
-func orNearby(near *state.Point) Request {
+func orNearby(near *geo.Point) Request {
 	return wants("A60-120").with(func(r *Request) { r.Needs[0].Else = []Fallback{{Kind: "tender", WithinM: 20_000, Near: near}} })
 }
 
@@ -66,15 +68,15 @@ func TestAFallbackIsMeasuredFromWhereTheCrewAsked(t *testing.T) {
 }
 
 func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
-	listedAt := func(f *fire, want state.Point) {
+	listedAt := func(f *fire, want geo.Point) {
 		f.Helper()
 		for _, tables := range []*state.Tables{f.Tables, throughCheckpoint(f.T, f.Tables), f.baseAt(1)} {
 			page, _ := tables.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
 			equal(f.T, "the place", NeedsOf(&page[0].Want)[0].Place, want)
 		}
 	}
-	for name, story := range map[string]func(f *fire) state.Point{
-		"the unit has left before the commit": func(f *fire) state.Point {
+	for name, story := range map[string]func(f *fire) geo.Point{
+		"the unit has left before the commit": func(f *fire) geo.Point {
 			camp := f.leave("camp")
 			camp.send("a:1", wants("A60-120"), "booked A60-120")
 			f.takesAway()
@@ -82,20 +84,20 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 			f.do("a:2", releaseOf("a:1", 100), "rejected unknown_booking") // which restates the need
 			return OnGrid(atCamp)
 		},
-		"it leaves afterwards": func(f *fire) state.Point {
+		"it leaves afterwards": func(f *fire) geo.Point {
 			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
 			f.do("a:1", wants("A60-120"), "rejected held")
 			f.sends("A", atOtherFire)
 			return atCamp
 		},
-		"it is diverted": func(f *fire) state.Point {
+		"it is diverted": func(f *fire) geo.Point {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
 			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
 			f.sends("A", atOtherFire)
 			return atCamp
 		},
-		"the crew has named a place": func(f *fire) state.Point {
-			named := state.PointAt(10, 10)
+		"the crew has named a place": func(f *fire) geo.Point {
+			named := geo.PointAt(10, 10)
 			f.takesAway()
 			f.do("a:1", orNearby(&named), "rejected held")
 			return named
@@ -109,7 +111,7 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 }
 
 func TestPlacesSurviveARowAnywhereOnEarth(t *testing.T) {
-	for _, at := range []state.Point{state.PointAt(90, 180), state.PointAt(-90, -180), state.PointAt(-33.86785, 151.20732), atCamp} {
+	for _, at := range []geo.Point{geo.PointAt(90, 180), geo.PointAt(-90, -180), geo.PointAt(-33.86785, 151.20732), atCamp} {
 		sent, got := wants("A60-120", "B60-120", "A200-300"), Request{}
 		sent.SetPlaces([]Place{{"A", OnGrid(at)}})
 		must(t, got.Decode(sent.Encode()))
@@ -117,7 +119,7 @@ func TestPlacesSurviveARowAnywhereOnEarth(t *testing.T) {
 		equal(t, "it is near", OnGrid(at).IsWithin(32, at), true)
 	}
 	junk := wants("A60-120")
-	junk.Attributes = string(state.AppendAttribute(nil, tagPlaces, "\xff\xff\xff\xff\x7f"))
+	junk.Attributes = string(schema.AppendAttribute(nil, tagPlaces, "\xff\xff\xff\xff\x7f"))
 	must(t, junk.Decode(junk.Encode()))
 	equal(t, "a place beyond the pole", junk.Places(), []Place{{Resource: "A"}})
 }

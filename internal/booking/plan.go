@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A plan is a write with its own dependency check and merge procedure: alternatives in order, each with a condition and
@@ -94,7 +94,7 @@ func (r *Request) OrderID(id string) string {
 	for i := range r.Steps {
 		if s := &r.Steps[i]; !s.HasLines(PastLevel) {
 			continue
-		} else if found != "" && state.ClientOf(found) != state.ClientOf(s.ID) {
+		} else if found != "" && schema.ClientOf(found) != schema.ClientOf(s.ID) {
 			return id + "/"
 		}
 		found = r.Steps[i].ID
@@ -110,7 +110,7 @@ func (*Rules) StepIDs(body string) (ids []string) {
 	}
 	if r := new(Request); r.decode(body, nil) == nil {
 		for i := range r.Steps {
-			if id := r.Steps[i].ID; !state.NamesAnother(id, r.By.Name) {
+			if id := r.Steps[i].ID; !schema.NamesAnother(id, r.By.Name) {
 				ids = append(ids, id)
 			}
 		}
@@ -126,10 +126,10 @@ func (planOp) append(b []byte, r *Request) []byte {
 	b = binary.AppendUvarint(b, uint64(len(r.Conditions)))
 	for n, condition := range r.Conditions {
 		steps, _ := r.alternative(n)
-		b = binary.AppendUvarint(state.AppendText(b, condition), uint64(len(steps)))
+		b = binary.AppendUvarint(schema.AppendText(b, condition), uint64(len(steps)))
 		for i := range steps {
-			row, start := state.BeginText(append(state.AppendText(b, steps[i].ID), byte(steps[i].Op)))
-			b = state.EndText(operations[steps[i].Op].append(row, &steps[i].Request), start)
+			row, start := schema.BeginText(append(schema.AppendText(b, steps[i].ID), byte(steps[i].Op)))
+			b = schema.EndText(operations[steps[i].Op].append(row, &steps[i].Request), start)
 			b = steps[i].appendSome(b, isSent)
 		}
 	}
@@ -147,18 +147,18 @@ func isStepHint(tag uint8) bool {
 
 // appendSome appends some of a step's attributes as one text.
 func (s *Step) appendSome(b []byte, wanted func(tag uint8) bool) []byte {
-	b, start := state.BeginText(b)
+	b, start := schema.BeginText(b)
 	for _, tag := range addedTags {
 		if wanted(tag) {
 			b = s.appendAttribute(b, tag)
 		}
 	}
-	return state.EndText(b, start)
+	return schema.EndText(b, start)
 }
 
-func (s *Step) readSome(in *state.RowReader, wanted func(tag uint8) bool) {
-	text := state.ReadRow(in.Text())
-	fields := state.ReadRow(text.Attributes())
+func (s *Step) readSome(in *schema.RowReader, wanted func(tag uint8) bool) {
+	text := schema.ReadRow(in.Text())
+	fields := schema.ReadRow(text.Attributes())
 	for in.Require(text.Done()); text.Done() && fields.Rest() != ""; {
 		tag, value := fields.Byte(), fields.Text()
 		in.Require(wanted(tag) && fieldLevels[tag] <= release.LevelMax && slices.Contains(addedTags[:], tag) && s.readField(tag, value))
@@ -173,7 +173,7 @@ func (planOp) read(in reader, r *Request) bool {
 		for r.Steps = slices.Grow(r.Steps, count); count > 0; count-- {
 			r.Steps = append(r.Steps, Step{ID: in.Text(), Alternative: n})
 			s := &r.Steps[len(r.Steps)-1]
-			if s.Op = Op(in.Byte()); !s.Op.IsStep() || !operations[s.Op].read(reader{RowReader: state.ReadRow(in.Text())}, &s.Request) {
+			if s.Op = Op(in.Byte()); !s.Op.IsStep() || !operations[s.Op].read(reader{RowReader: schema.ReadRow(in.Text())}, &s.Request) {
 				return false
 			}
 			s.readSome(&in.RowReader, isSent)
@@ -194,7 +194,7 @@ func (r *Request) appendOfSteps(b []byte, wanted func(tag uint8) bool) []byte {
 	return row
 }
 
-func (r *Request) readOfSteps(in *state.RowReader, wanted func(tag uint8) bool) bool {
+func (r *Request) readOfSteps(in *schema.RowReader, wanted func(tag uint8) bool) bool {
 	steps := slices.Clone(r.Steps)
 	in.Require(len(in.Rest()) > len(steps))
 	for i := range steps {
@@ -273,15 +273,15 @@ func (r *Request) ValidateUnder(id string) error {
 }
 
 // couldGive is never asked; see contradictsSteps.
-func (planOp) couldGive(*Request, *state.Effect) bool { return false }
+func (planOp) couldGive(*Request, *schema.Effect) bool { return false }
 
 // contradictsSteps is Contradicts for a plan, or for the result of one. A plan that could not be decided has no steps.
-func (r *Request) contradictsSteps(res *state.Result) bool {
+func (r *Request) contradictsSteps(res *schema.Result) bool {
 	if !res.HasSteps() {
-		return res.Outcome != state.Rejected || len(res.Effects) > 0
+		return res.Outcome != schema.Rejected || len(res.Effects) > 0
 	}
-	return !slices.EqualFunc(r.Steps, res.Steps(), func(s Step, got state.StepResult) bool {
-		var result state.Result
+	return !slices.EqualFunc(r.Steps, res.Steps(), func(s Step, got schema.StepResult) bool {
+		var result schema.Result
 		return s.ID == got.ID && (result.Decode(got.Result) != nil || !s.contradicts(&result))
 	})
 }

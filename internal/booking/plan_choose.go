@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -19,13 +20,13 @@ const (
 )
 
 // decide leaves the results of the chosen steps in rs.chosen. Like any write, a plan has no effect unless it gets all its ids.
-func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
 	for i := range req.Steps {
-		if id := req.Steps[i].ID; MayRepeatArchived(r, w.ID, state.CauseNone) || MayRepeatArchived(r, id, state.CauseNone) {
-			res.Cause = state.CauseArchived
+		if id := req.Steps[i].ID; MayRepeatArchived(r, w.ID, schema.CauseNone) || MayRepeatArchived(r, id, schema.CauseNone) {
+			res.Cause = schema.CauseArchived
 			return 0
 		} else if r.Standing(id).Taken || r.IsForeign(id, res.By) {
-			res.Cause, req.failed = state.CauseIDTaken, uint8(i)
+			res.Cause, req.failed = schema.CauseIDTaken, uint8(i)
 			return 0
 		}
 	}
@@ -35,15 +36,15 @@ func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, re
 
 // choose finds the first alternative that can take effect, and returns the results of its steps. If there is none,
 // the cause is that of the first step that has failed. The alternatives share a write's budget as its searches do.
-func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (results []state.Result, work int) {
+func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (results []schema.Result, work int) {
 	m, count := &rs.merge, len(req.Conditions)
 	defer func() { m.trial = nil }()
 	m.conditions.startWrite()
 	all := WorkMax - overdraftMax - workPerStep*len(req.Steps)
 	left, reserve := all, all/2/count
-	res.Cause = state.CauseUnmet
+	res.Cause = schema.CauseUnmet
 	for tried, n := range req.inOrderOfTrial() {
-		t := &trial{Reader: r, merge: m, overdraft: overdraftMax / count, slots: map[string][]trialSlot{}, rows: map[string]state.Row{}}
+		t := &trial{Reader: r, merge: m, overdraft: overdraftMax / count, slots: map[string][]trialSlot{}, rows: map[string]schema.Row{}}
 		steps, from := req.alternative(n)
 		for i := range steps {
 			t.searches += budgetFor(steps[i].Needs).searches
@@ -52,20 +53,20 @@ func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *state
 		m.trial, m.work, m.budget = t, 0, budget{left: share, reserve: share / 2 / max(t.searches, 1)}
 
 		cause, failed := m.test(r, req.Conditions[n], req.Site), 0
-		if t.work = m.work; cause == state.CauseNone {
+		if t.work = m.work; cause == schema.CauseNone {
 			results, cause = t.run(rs, w, steps)
 			failed = len(results)
 		}
-		if work, left = work+t.work, left-share+max(m.budget.left, 0); cause == state.CauseNone {
-			res.Outcome, res.Cause, res.Need = state.Applied, state.CauseNone, uint8(n)
+		if work, left = work+t.work, left-share+max(m.budget.left, 0); cause == schema.CauseNone {
+			res.Outcome, res.Cause, res.Need = schema.Applied, schema.CauseNone, uint8(n)
 			return results, work
 		} else if i := firstSuperseded(r, w, steps); i >= 0 {
-			res.Cause, req.failed = state.CauseSuperseded, uint8(from+i)
+			res.Cause, req.failed = schema.CauseSuperseded, uint8(from+i)
 			break
-		} else if cause == state.CauseForgotten { // so the view can't tell whether a later alternative gets its turn
+		} else if cause == schema.CauseForgotten { // so the view can't tell whether a later alternative gets its turn
 			res.Cause, req.failed = cause, uint8(from+failed)
 			return nil, work
-		} else if res.Cause == state.CauseUnmet && cause != state.CauseUnmet {
+		} else if res.Cause == schema.CauseUnmet && cause != schema.CauseUnmet {
 			res.Cause, req.failed = cause, uint8(from+failed)
 		}
 	}
@@ -82,7 +83,7 @@ func firstSuperseded(r state.Reader, w *bayou.Write, steps []Step) int {
 		}
 		lostTo := s.amends() | Parts(flagIf(s.Op == Release, byte(slotsPart))|flagIf(len(s.Needs) > 0, byte(releasedPart)))
 		row, _ := r.Row(s.Booking)
-		if superseded(r, stepWrite(w, s), &s.Request)&lostTo != 0 || row.Status == state.StatusCancelled && state.CountedBefore(s.orderID, row.Version) {
+		if superseded(r, stepWrite(w, s), &s.Request)&lostTo != 0 || row.Status == schema.StatusCancelled && schema.CountedBefore(s.orderID, row.Version) {
 			return i
 		}
 	}
@@ -121,66 +122,66 @@ type trial struct {
 	searches  int // of the step at hand and the later ones
 	work      int
 
-	rows   map[string]state.Row   // that steps have left
+	rows   map[string]schema.Row  // that steps have left
 	hidden []string               // the bookings whose slots in the state don't count, in order
 	slots  map[string][]trialSlot // by resource, what those and the new ones have
 }
 
 type trialSlot struct {
 	booking string
-	state.Window
+	schema.Window
 }
 
 // run decides the steps in order, and returns the results of those before the first that fails.
-func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Result, cause state.Cause) {
-	var late state.Minute
+func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []schema.Result, cause schema.Cause) {
+	var late schema.Minute
 	for i := range steps {
 		late = max(late, steps[i].late)
 	}
 	for i := range steps {
-		setIf(&steps[i].late, late, steps[i].Op != Book && !steps[i].corrects())                                                  // its edits all take effect at one moment
-		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive || len(row.Slots) > 0 && len(steps[i].Needs) > 0 { // see amendEnded
+		setIf(&steps[i].late, late, steps[i].Op != Book && !steps[i].corrects())                                                   // its edits all take effect at one moment
+		if row, _ := t.Row(steps[i].Booking); row.Status == schema.StatusActive || len(row.Slots) > 0 && len(steps[i].Needs) > 0 { // see amendEnded
 			t.hide(row.ID)
 			t.grant(row.ID, steps[i].retains(row.Slots, t.Season().Before))
 		}
 	}
-	results = make([]state.Result, len(steps))
+	results = make([]schema.Result, len(steps))
 	for i := range steps {
 		s, res := &steps[i], &results[i]
-		*res = state.Result{Outcome: state.Rejected, By: s.By.Name, At: rs.now}
+		*res = schema.Result{Outcome: schema.Rejected, By: s.By.Name, At: rs.now}
 		if t.isOverdrawn() {
-			return results[:i], state.CauseTooCostly
+			return results[:i], schema.CauseTooCostly
 		}
 		work := rs.decide(t, stepWrite(w, s), &s.Request, res)
 		t.work += work
 		t.charge(s.looked / latestPerWork)
-		if s.looked = 0; res.Outcome == state.Rejected {
+		if s.looked = 0; res.Outcome == schema.Rejected {
 			return results[:i], res.Cause
 		} else if !t.take(s, res) {
-			return results[:i], state.CauseHeld
+			return results[:i], schema.CauseHeld
 		}
 		t.searches -= budgetFor(s.Needs).searches
 	}
 	if i := t.firstFilled(steps); i >= 0 {
-		return results[:i], state.CauseFilled
+		return results[:i], schema.CauseFilled
 	}
-	return results, state.CauseNone
+	return results, schema.CauseNone
 }
 
 // Rival implements state.Reader. A later step may yet end the rival, so firstFilled looks for those once all have run.
-func (*trial) Rival(*state.Row, bool) (booking string, fills bool) { return "", false }
+func (*trial) Rival(*schema.Row, bool) (booking string, fills bool) { return "", false }
 
 // firstFilled returns the first step that has given its booking a request which another fills, or -1.
 func (t *trial) firstFilled(steps []Step) int {
 	fillers := map[string]int{}
 	for _, row := range t.rows {
-		if row.Status == state.StatusActive && !t.Season().Archives(row.Slots) {
+		if row.Status == schema.StatusActive && !t.Season().Archives(row.Slots) {
 			fillers[row.RequestKey()]++
 		}
 	}
 	return slices.IndexFunc(steps, func(s Step) bool {
 		row := t.rows[cmp.Or(s.Booking, s.ID)]
-		if was, _ := t.Reader.Row(s.Booking); row.Status != state.StatusActive || was.Status == state.StatusActive && was.Incident == row.Incident {
+		if was, _ := t.Reader.Row(s.Booking); row.Status != schema.StatusActive || was.Status == schema.StatusActive && was.Incident == row.Incident {
 			return false
 		}
 		isFilled := func(own int) bool {
@@ -201,7 +202,7 @@ func stepWrite(plan *bayou.Write, s *Step) *bayou.Write {
 }
 
 // retains returns what an edit does not give up of its booking's slots. That is its worked time, and what an amend asks for again.
-func (r *Request) retains(held []state.Slot, archived state.Minute) []state.Slot {
+func (r *Request) retains(held []schema.Slot, archived schema.Minute) []schema.Slot {
 	if r.Op == Amend && len(r.Needs) == 0 {
 		return held
 	}
@@ -209,7 +210,7 @@ func (r *Request) retains(held []state.Slot, archived state.Minute) []state.Slot
 	for _, h := range held {
 		for i := range r.Needs {
 			if n := &r.Needs[i]; n.Resource == h.Resource && n.Overlaps(h.Window) {
-				kept = append(kept, state.Slot{Resource: h.Resource, Window: state.Window{Start: max(n.Start, h.Start), End: min(n.End, h.End)}})
+				kept = append(kept, schema.Slot{Resource: h.Resource, Window: schema.Window{Start: max(n.Start, h.Start), End: min(n.End, h.End)}})
 			}
 		}
 	}
@@ -218,14 +219,14 @@ func (r *Request) retains(held []state.Slot, archived state.Minute) []state.Slot
 
 // take adds the rows of a step's result. It reports false if one has a slot that an earlier step was given, since
 // that was to be given up: the time that is over, or all that a superseded amend had.
-func (t *trial) take(s *Step, res *state.Result) bool {
+func (t *trial) take(s *Step, res *schema.Result) bool {
 	for i := range res.Effects {
 		e := &res.Effects[i]
-		if e.Kind != state.PutBooking {
+		if e.Kind != schema.PutBooking {
 			continue
 		}
 		row := e.Row(s.ID, res.By)
-		if slices.ContainsFunc(row.Slots, func(slot state.Slot) bool { return t.hasGiven(slot.Resource, slot.Window, row.ID, nil) }) {
+		if slices.ContainsFunc(row.Slots, func(slot schema.Slot) bool { return t.hasGiven(slot.Resource, slot.Window, row.ID, nil) }) {
 			return false
 		}
 		if had, _ := t.Row(row.ID); row.ID != s.ID {
@@ -247,7 +248,7 @@ func (t *trial) hide(booking string) {
 	}
 }
 
-func (t *trial) grant(booking string, slots []state.Slot) {
+func (t *trial) grant(booking string, slots []schema.Slot) {
 	for _, s := range slots {
 		t.slots[s.Resource] = append(t.slots[s.Resource], trialSlot{booking, s.Window})
 	}
@@ -258,7 +259,7 @@ func (t *trial) charge(cost int) { t.merge.budget.left, t.work = t.merge.budget.
 func (t *trial) isOverdrawn() bool { return t.merge.budget.left < -t.overdraft }
 
 // hasGiven reports whether part of a slot is another booking's by the steps alone. It is false without a trial.
-func (t *trial) hasGiven(resource string, w state.Window, except string, also []string) bool {
+func (t *trial) hasGiven(resource string, w schema.Window, except string, also []string) bool {
 	if t == nil {
 		return false
 	}
@@ -269,7 +270,7 @@ func (t *trial) hasGiven(resource string, w state.Window, except string, also []
 }
 
 // Row implements state.Reader.
-func (t *trial) Row(id string) (state.Row, bool) {
+func (t *trial) Row(id string) (schema.Row, bool) {
 	if row, ok := t.rows[id]; ok || id == "" {
 		return row, ok
 	}
@@ -277,27 +278,27 @@ func (t *trial) Row(id string) (state.Row, bool) {
 }
 
 // Obstacle implements state.Reader.
-func (t *trial) Obstacle(resource string, w state.Window, except string) state.Cause {
+func (t *trial) Obstacle(resource string, w schema.Window, except string) schema.Cause {
 	if t.merge.budget.left -= workPerCheck; t.isOverdrawn() {
-		return state.CauseTooCostly
+		return schema.CauseTooCostly
 	}
 	cause := t.Reader.Obstacle(resource, w, except)
-	if cause == state.CauseHeld && len(t.hidden) > 0 && !t.stillClaimed(resource, w, except, nil) {
-		cause = state.CauseNone
+	if cause == schema.CauseHeld && len(t.hidden) > 0 && !t.stillClaimed(resource, w, except, nil) {
+		cause = schema.CauseNone
 	}
-	if cause == state.CauseNone && t.hasGiven(resource, w, except, nil) {
-		cause = state.CauseHeld
+	if cause == schema.CauseNone && t.hasGiven(resource, w, except, nil) {
+		cause = schema.CauseHeld
 	}
 	return cause
 }
 
 // Claimed implements state.Reader.
-func (t *trial) Claimed(resource string, w state.Window, except string, also []string) bool {
+func (t *trial) Claimed(resource string, w schema.Window, except string, also []string) bool {
 	return t.stillClaimed(resource, w, except, also) || t.hasGiven(resource, w, except, also)
 }
 
 // stillClaimed is Claimed for the bookings that no step is about.
-func (t *trial) stillClaimed(resource string, w state.Window, except string, also []string) bool {
+func (t *trial) stillClaimed(resource string, w schema.Window, except string, also []string) bool {
 	counts := func(c state.Claim) bool {
 		_, hidden := slices.BinarySearch(t.hidden, c.Booking)
 		return !hidden && c.Booking != except && !slices.Contains(also, c.Booking)

@@ -14,6 +14,7 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -34,7 +35,7 @@ type query struct {
 	names  []string
 	timed  bool
 	gives  *cel.Type
-	answer func(f *facts, names []string, w state.Window) ref.Val
+	answer func(f *facts, names []string, w schema.Window) ref.Val
 }
 
 var queries = [...]query{
@@ -91,7 +92,7 @@ func (q *query) call(args ...ref.Val) ref.Val {
 	if f.merge.charge(workPerQuery, workPerQuery); f.merge.budget.left < 0 {
 		return types.NewErr("out of work")
 	}
-	var w state.Window
+	var w schema.Window
 	if q.timed {
 		w, _ = parseWindow(texts[len(q.names)], texts[len(q.names)+1])
 	}
@@ -99,31 +100,31 @@ func (q *query) call(args ...ref.Val) ref.Val {
 }
 
 // windowIn returns the window that the last two arguments spell out.
-func windowIn(args []ast.Expr) (state.Window, error) {
+func windowIn(args []ast.Expr) (schema.Window, error) {
 	start, _ := args[len(args)-2].AsLiteral().(types.String)
 	end, _ := args[len(args)-1].AsLiteral().(types.String)
 	return parseWindow(string(start), string(end))
 }
 
-func parseWindow(start, end string) (state.Window, error) {
-	var ends [2]state.Minute
+func parseWindow(start, end string) (schema.Window, error) {
+	var ends [2]schema.Minute
 	for i, text := range [...]string{start, end} {
 		t, err := time.ParseInLocation(time.RFC3339, text, time.UTC)
-		if err != nil || t.Unix() < 0 || t.Unix()%60 != 0 || t.Nanosecond() != 0 || t.After(state.MinuteMax.Time()) {
-			return state.Window{}, errors.New("takes quoted RFC 3339 times in whole minutes, as in '2027-08-03T14:00:00Z'")
+		if err != nil || t.Unix() < 0 || t.Unix()%60 != 0 || t.Nanosecond() != 0 || t.After(schema.MinuteMax.Time()) {
+			return schema.Window{}, errors.New("takes quoted RFC 3339 times in whole minutes, as in '2027-08-03T14:00:00Z'")
 		}
-		ends[i] = state.MinuteOf(t)
+		ends[i] = schema.MinuteOf(t)
 	}
 	if ends[1] <= ends[0] {
-		return state.Window{}, errors.New("has an end that is not after its start")
+		return schema.Window{}, errors.New("has an end that is not after its start")
 	}
-	return state.Window{Start: ends[0], End: ends[1]}, nil
+	return schema.Window{Start: ends[0], End: ends[1]}, nil
 }
 
 // mentions are what a condition may ask about: all the texts in it, and the windows that it wants to be free.
 type mentions struct {
 	names   []string
-	windows []state.Window
+	windows []schema.Window
 }
 
 func mentionsIn(parsed *ast.AST) (m mentions) {
@@ -139,18 +140,18 @@ func mentionsIn(parsed *ast.AST) (m mentions) {
 }
 
 // test returns why an alternative's condition keeps it from being tried, if it does. An error counts as false.
-func (m *merge) test(r state.Reader, text, site string) state.Cause {
+func (m *merge) test(r state.Reader, text, site string) schema.Cause {
 	if text == "" {
-		return state.CauseNone
+		return schema.CauseNone
 	}
 	met, cost := m.conditions.find(conditionSource{text, true}, m).evaluate(&facts{r, m, site}, 0)
 	switch m.charge(workPerCondition+cost*workPerCELUnit, workPerCondition+cost*workPerCELUnit); {
 	case m.budget.left < 0 || cost > conditionCostMax:
-		return state.CauseTooCostly
+		return schema.CauseTooCostly
 	case !met:
-		return state.CauseUnmet
+		return schema.CauseUnmet
 	}
-	return state.CauseNone
+	return schema.CauseNone
 }
 
 // facts are the state as a condition sees it.
@@ -161,30 +162,32 @@ type facts struct {
 }
 
 // slotsOf returns what an active booking holds in open time.
-func (f *facts) slotsOf(booking string) []state.Slot {
+func (f *facts) slotsOf(booking string) []schema.Slot {
 	row, _ := f.reader.Row(booking)
 	f.merge.charge(len(row.Slots), len(row.Slots))
-	return slices.DeleteFunc(row.Slots, func(s state.Slot) bool { return row.Status != state.StatusActive || s.End <= f.reader.Season().Before })
+	return slices.DeleteFunc(row.Slots, func(s schema.Slot) bool {
+		return row.Status != schema.StatusActive || s.End <= f.reader.Season().Before
+	})
 }
 
-func (f *facts) stands(names []string, _ state.Window) ref.Val {
+func (f *facts) stands(names []string, _ schema.Window) ref.Val {
 	return types.Bool(len(f.slotsOf(names[0])) > 0)
 }
 
-func (f *facts) holds(names []string, _ state.Window) ref.Val {
+func (f *facts) holds(names []string, _ schema.Window) ref.Val {
 	resource, _ := f.reader.Spelling(names[1])
-	return types.Bool(slices.ContainsFunc(f.slotsOf(names[0]), func(s state.Slot) bool { return s.Resource == resource }))
+	return types.Bool(slices.ContainsFunc(f.slotsOf(names[0]), func(s schema.Slot) bool { return s.Resource == resource }))
 }
 
 // free says what the list of free resources does at the plan's site.
-func (f *facts) free(names []string, w state.Window) ref.Val {
+func (f *facts) free(names []string, w schema.Window) ref.Val {
 	resource, _ := f.reader.Spelling(names[0])
 	keptFrom := func(h *state.Hold) bool { return h.Site != f.site && f.merge.binds(h) }
-	return types.Bool(w.Start >= f.reader.Season().Before && f.reader.Obstacle(resource, w, "") == state.CauseNone &&
+	return types.Bool(w.Start >= f.reader.Season().Before && f.reader.Obstacle(resource, w, "") == schema.CauseNone &&
 		!slices.ContainsFunc(f.reader.HoldsOn(resource, w), keptFrom))
 }
 
-func (f *facts) units(names []string, w state.Window) ref.Val {
+func (f *facts) units(names []string, w schema.Window) ref.Val {
 	if w.Start = max(w.Start, f.reader.Season().Before); w.End <= w.Start {
 		return types.IntZero
 	}

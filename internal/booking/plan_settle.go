@@ -6,18 +6,19 @@ import (
 	"sync"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // settle adds to the result of a plan those of all its steps, whatever has become of the plan. A step that has not taken
 // effect is rejected like any write, or has lost its id like any, and so its owner is told by the same rules. First is as in Repeat.
-func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state.Result, first func() string) (work int) {
-	if res.Outcome == state.Rejected && MayRepeatArchived(r, w.ID, res.Cause) {
-		res.Cause = state.CauseArchived
+func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, first func() string) (work int) {
+	if res.Outcome == schema.Rejected && MayRepeatArchived(r, w.ID, res.Cause) {
+		res.Cause = schema.CauseArchived
 	}
 	results := rs.outcomesOfSteps(r, w, req, res)
 	contested := rs.contestedBySteps(r, w, req, res, &work)
-	firsts := sync.OnceValue(func() []state.StepResult { return state.StepsOf(first()) })
+	firsts := sync.OnceValue(func() []schema.StepResult { return schema.StepsOf(first()) })
 	speakers := req.speakers(func(i int) bool {
 		// A pending retry is compared with no result, so it needn't know what a replica with a base may have forgotten.
 		return tookEffect(r, req.Steps[i].ID, &results[i]) && !(results[i].Outcome.Repeats() && req.Steps[i].Answer().Pending)
@@ -27,17 +28,17 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		s, step := &req.Steps[i], &results[i]
 		if !step.Outcome.Repeats() {
 			work += rs.conclude(r, stepWrite(w, s), &s.Request, speakers[i], step)
-			loses := s.Op == Amend && step.Outcome == state.Rejected && len(s.Shown.Slots) > 0 && s.storesRequests()
+			loses := s.Op == Amend && step.Outcome == schema.Rejected && len(s.Shown.Slots) > 0 && s.storesRequests()
 			if s.Alternative == wanted && (s.Op == Book || loses) {
 				s.misjudged = req.misjudged
 				rs.editRequests(r, stepWrite(w, s), &s.Request, step, res.Cause)
 				rs.merge.revised = rs.merge.revised || loses
-			} else if loses && res.Outcome == state.Applied {
+			} else if loses && res.Outcome == schema.Applied {
 				chosen, _ := req.alternative(int(res.Need))
 				rs.cutShort(stepWrite(w, s), &s.Request, step, chosen)
 			}
-			if slots := contested[s.ID]; len(slots) > 0 && !state.SameSlots(slots, step.Slots()) {
-				step.Add(state.Contest).Slots = slots
+			if slots := contested[s.ID]; len(slots) > 0 && !schema.SameSlots(slots, step.Slots()) {
+				step.Add(schema.Contest).Slots = slots
 			}
 			continue
 		}
@@ -52,11 +53,11 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		concludeRepeat(r, stepWrite(w, s), &s.Request, speakers[i], step, firstOfStep)
 	}
 
-	if res.Outcome == state.Rejected && res.Cause != state.CauseUnmet {
+	if res.Outcome == schema.Rejected && res.Cause != schema.CauseUnmet {
 		res.SetFailedStep(req.failed)
 	}
 	addSteps(req, res, results)
-	if res.Outcome != state.Applied && len(res.Encode()) > state.PlanResultMax { // one that has taken effect is rejected for its size
+	if res.Outcome != schema.Applied && len(res.Encode()) > schema.PlanResultMax { // one that has taken effect is rejected for its size
 		for i := range results {
 			abridge(r, &results[i])
 		}
@@ -65,53 +66,53 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 	return work + workPerStep*len(req.Steps)
 }
 
-func addSteps(req *Request, res *state.Result, results []state.Result) {
+func addSteps(req *Request, res *schema.Result, results []schema.Result) {
 	res.Effects = res.Effects[:0]
 	for i := range results {
 		res.AddStep(req.Steps[i].ID, results[i].Encode())
 	}
 }
 
-func resultOfStep(steps []state.StepResult, id string) string {
-	if i := slices.IndexFunc(steps, func(s state.StepResult) bool { return s.ID == id }); i >= 0 {
+func resultOfStep(steps []schema.StepResult, id string) string {
+	if i := slices.IndexFunc(steps, func(s schema.StepResult) bool { return s.ID == id }); i >= 0 {
 		return steps[i].Result
 	}
 	return ""
 }
 
 // outcomesOfSteps returns a result for each step. Only those of the chosen ones have any effects yet.
-func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, res *state.Result) []state.Result {
-	cause := state.CauseNotChosen
-	if c := res.Cause; c == state.CauseTokenRevoked || c == state.CauseReplicaRevoked || c == state.CauseNoRights || c == state.CauseForgotten {
+func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) []schema.Result {
+	cause := schema.CauseNotChosen
+	if c := res.Cause; c == schema.CauseTokenRevoked || c == schema.CauseReplicaRevoked || c == schema.CauseNoRights || c == schema.CauseForgotten {
 		cause = c
 	}
 	plan, _ := r.Lookup(w.ID)
-	again := res.Outcome == state.Duplicate || MayRepeatArchived(r, w.ID, res.Cause)
-	results := make([]state.Result, len(req.Steps))
+	again := res.Outcome == schema.Duplicate || MayRepeatArchived(r, w.ID, res.Cause)
+	results := make([]schema.Result, len(req.Steps))
 	for i := range results {
 		step, id := &results[i], req.Steps[i].ID
-		*step = state.Result{Outcome: state.Conflict, By: res.By, At: res.At}
+		*step = schema.Result{Outcome: schema.Conflict, By: res.By, At: res.At}
 		switch known, taken := r.Lookup(id); {
 		case taken && again && r.Forgot(w.ID) != state.No && known.Commit <= r.Base(): // or else another write has taken the id
-			step.Outcome, step.Cause = state.Duplicate, state.CauseForgotten
+			step.Outcome, step.Cause = schema.Duplicate, schema.CauseForgotten
 		case taken && again && known.Place() == plan.Place():
-			step.Outcome = state.Duplicate
+			step.Outcome = schema.Duplicate
 		case taken:
 		default:
-			if step.Cause = rs.withholdsID(r, id, w.Body); step.Cause == state.CauseNone {
-				step.Outcome, step.Cause = state.Rejected, cause
+			if step.Cause = rs.withholdsID(r, id, w.Body); step.Cause == schema.CauseNone {
+				step.Outcome, step.Cause = schema.Rejected, cause
 			}
-			if s := &req.Steps[i].Request; step.Cause == state.CauseNotChosen && s.keepsPast && s.IfVersion != "" {
+			if s := &req.Steps[i].Request; step.Cause == schema.CauseNotChosen && s.keepsPast && s.IfVersion != "" {
 				row, known := r.Row(s.Booking)
 				if known && r.Standing(row.ID).Unfilled { // a lost part has its booking in the place of a version
 					row.Version, rs.merge.revised = row.ID, true
 				}
-				setIf(&step.Cause, state.CauseChanged, known && rs.changed(r, &row, s)) // or else an edit that names this step would pass its guard
-				setIf(&step.Cause, state.CauseForgotten, turnsOnForgotten(r, s))
+				setIf(&step.Cause, schema.CauseChanged, known && rs.changed(r, &row, s)) // or else an edit that names this step would pass its guard
+				setIf(&step.Cause, schema.CauseForgotten, turnsOnForgotten(r, s))
 			}
 		}
 	}
-	if res.Outcome == state.Applied {
+	if res.Outcome == schema.Applied {
 		_, from := req.alternative(int(res.Need))
 		copy(results[from:], rs.chosen)
 	}
@@ -120,14 +121,14 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 
 func (r *Request) stepHashes() (hashes []uint32) {
 	for i := range r.Steps {
-		hashes = append(hashes, state.NameHash(r.Steps[i].ID))
+		hashes = append(hashes, schema.NameHash(r.Steps[i].ID))
 	}
 	return hashes
 }
 
 // tookEffect reports whether a step has, in this copy of its plan or in the first. The state keeps the author of a rejected edit alone.
-func tookEffect(r state.Reader, id string, res *state.Result) bool {
-	return res.Outcome == state.Booked || res.Outcome == state.Applied || res.Outcome == state.Duplicate && r.Standing(id).Owner == ""
+func tookEffect(r state.Reader, id string, res *schema.Result) bool {
+	return res.Outcome == schema.Booked || res.Outcome == schema.Applied || res.Outcome == schema.Duplicate && r.Standing(id).Owner == ""
 }
 
 // speakers returns the request whose answer each step's result is to record, or nil.
@@ -167,11 +168,11 @@ func (r *Request) labelsDiffer() bool {
 }
 
 // contestedBySteps is merge.contest for a plan. It returns the slots by the ids of their steps.
-func (rs *Rules) contestedBySteps(r state.Reader, w *bayou.Write, req *Request, res *state.Result, work *int) (slots map[string][]state.Slot) {
+func (rs *Rules) contestedBySteps(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, work *int) (slots map[string][]schema.Slot) {
 	m := &rs.merge
 	if m.presumes && !m.offer.choosing {
-		otherwise, unchanged := state.Result{By: res.By}, *req
-		m.doubting, slots = true, map[string][]state.Slot{}
+		otherwise, unchanged := schema.Result{By: res.By}, *req
+		m.doubting, slots = true, map[string][]schema.Slot{}
 		results, more := rs.choose(r, w, &unchanged, &otherwise)
 		steps, _ := req.alternative(int(otherwise.Need))
 		for i := range results {
@@ -185,17 +186,17 @@ func (rs *Rules) contestedBySteps(r state.Reader, w *bayou.Write, req *Request, 
 
 // abridge cuts down the result of a step that has changed no booking, so that those of any plan fit together. It restates
 // no row, and each notice has the one answer "unknown", which lists its booking whatever the others were.
-func abridge(r state.Reader, res *state.Result) {
-	res.Effects = slices.DeleteFunc(res.Effects, func(e state.Effect) bool { return e.Kind != state.PutNotice && !e.Changed })
+func abridge(r state.Reader, res *schema.Result) {
+	res.Effects = slices.DeleteFunc(res.Effects, func(e schema.Effect) bool { return e.Kind != schema.PutNotice && !e.Changed })
 	for i := range res.Effects {
-		if n := &res.Effects[i].Notice; res.Effects[i].Kind == state.PutNotice {
-			if n.Kind == state.Unchanged {
-				n.Kind, n.Cause = state.Amended, state.CauseTooLarge
+		if n := &res.Effects[i].Notice; res.Effects[i].Kind == schema.PutNotice {
+			if n.Kind == schema.Unchanged {
+				n.Kind, n.Cause = schema.Amended, schema.CauseTooLarge
 			}
-			n.Answers, n.Awaited, n.Asked = []state.Answer{{Says: state.SaysUnknown, Until: state.MinuteMax, Own: true}}, nil, nil
+			n.Answers, n.Awaited, n.Asked = []schema.Answer{{Says: schema.SaysUnknown, Until: schema.MinuteMax, Own: true}}, nil, nil
 		}
 	}
-	if res.Given = (state.Credentials{}); r.IsTentative() && r.HoldCount() > 0 {
-		res.Add(state.Doubt)
+	if res.Given = (schema.Credentials{}); r.IsTentative() && r.HoldCount() > 0 {
+		res.Add(schema.Doubt)
 	}
 }

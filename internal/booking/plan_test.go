@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -33,11 +34,11 @@ func planning(prefix string, alternatives ...alternativeOf) Request {
 }
 
 // outlinePlan gives the alternative that has taken effect, and the slots of each of its steps.
-func outlinePlan(res *state.Result) string {
+func outlinePlan(res *schema.Result) string {
 	words := []string{fmt.Sprint(res.Need, ":")}
 	for _, s := range res.Steps() {
-		var step state.Result
-		if step.Decode(s.Result) == nil && step.Outcome <= state.Applied {
+		var step schema.Result
+		if step.Decode(s.Result) == nil && step.Outcome <= schema.Applied {
 			words = append(words, "["+spell(step.Slots())+"]")
 		}
 	}
@@ -282,7 +283,7 @@ func TestConditionsOfPlans(t *testing.T) {
 		"1 / units('Pine', 'tender', " + hourOne + ") == 0":              false,
 	} {
 		got := decoded(t, f.leave("camp").answer("p", planning("s:", when(condition, wants("C300-360")))))
-		equal(t, condition, got.Outcome == state.Applied, want)
+		equal(t, condition, got.Outcome == schema.Applied, want)
 	}
 }
 
@@ -363,8 +364,8 @@ func TestAPlanWhoseResultIsTooLargeIsRejectedAndTold(t *testing.T) {
 	for n := range PlanStepsMax {
 		r := Request{Op: Book, By: ana}
 		for i := range NeedsMax {
-			start := state.Minute(60 + 2*(n*NeedsMax+i))
-			r.Needs = append(r.Needs, Need{Resource: unit, Window: state.Window{Start: start, End: start + 1}})
+			start := schema.Minute(60 + 2*(n*NeedsMax+i))
+			r.Needs = append(r.Needs, Need{Resource: unit, Window: schema.Window{Start: start, End: start + 1}})
 		}
 		f.office.view = f.Fork().Overlay()
 		f.office.answer(fmt.Sprint("a:", n), r)
@@ -372,7 +373,7 @@ func TestAPlanWhoseResultIsTooLargeIsRejectedAndTold(t *testing.T) {
 		cancels = append(cancels, cancelOf(fmt.Sprint("a:", n)))
 	}
 	camp := f.leave("camp")
-	equal(t, "the answer", state.OutcomeOf(camp.answer("p", planning("s:", when("free('A', "+hourOne+")", cancels...)))), state.Applied)
+	equal(t, "the answer", schema.OutcomeOf(camp.answer("p", planning("s:", when("free('A', "+hourOne+")", cancels...)))), schema.Applied)
 	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
 	camp.returns("rejected unmet")
 	equal(t, "the changes", len(changesOf(f.Tables, ana)), PlanStepsMax)
@@ -382,15 +383,15 @@ func TestAPlanWhoseResultIsTooLargeIsRejectedAndTold(t *testing.T) {
 func costlyPlans(t testing.TB) (*primary, map[string]Request) {
 	p := wideFleet(t, uniqueTags)
 	for n := range wideFleetSize {
-		p.write(t, fmt.Sprint("a:", n), Request{Op: Book, By: ana, Needs: []Need{{Resource: fmt.Sprint("T-", n), Window: state.Window{Start: 1000, End: 9000}}}})
+		p.write(t, fmt.Sprint("a:", n), Request{Op: Book, By: ana, Needs: []Need{{Resource: fmt.Sprint("T-", n), Window: schema.Window{Start: 1000, End: 9000}}}})
 	}
 	inEach := func(condition string, steps ...Request) Request {
 		return planning("s:", slices.Repeat([]alternativeOf{when(condition, steps...)}, AlternativesMax)...)
 	}
-	needing := func(start state.Minute, f Fallback, times int) (steps []Request) {
+	needing := func(start schema.Minute, f Fallback, times int) (steps []Request) {
 		for i := range PlanStepsMax/AlternativesMax - 1 {
 			last := Fallback{Shift: 10_000 + 100*int32(i)}
-			steps = append(steps, Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}, Else: append(slices.Repeat([]Fallback{f}, times), last)}}})
+			steps = append(steps, Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 60}, Else: append(slices.Repeat([]Fallback{f}, times), last)}}})
 		}
 		return append(steps[1:], cancelOf("a:1"), wants("X60-120"))
 	}
@@ -413,7 +414,7 @@ func TestAPlanHasTheBudgetOfOneWrite(t *testing.T) {
 	for name, plan := range plans {
 		must(t, plan.Validate())
 		e, work := p.decide(p.accept("p", plan))
-		if state.OutcomeOf(e.result) != state.Rejected || work > WorkMax || work < WorkMax/10 {
+		if schema.OutcomeOf(e.result) != schema.Rejected || work > WorkMax || work < WorkMax/10 {
 			t.Errorf("%s: %s after %d units of work", name, outline(decoded(t, e.result)), work)
 		}
 		last := len(plan.Conditions) - 1
@@ -444,8 +445,8 @@ func TestAStepFromAfterTheArchiveIsNoneOfAForgottenPlan(t *testing.T) {
 	lost := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
 	for _, tables := range []*state.Tables{s.Tables, camp} {
 		lost.applyTo(s, tables, s.commits+1)
-		steps := state.StepsOf(s.rules.Repeat(tables.Overlay(), s.accept("p:1", trade()), true, nil))
-		equal(t, "the outcome of the retry's first step", state.OutcomeOf(steps[0].Result), state.Conflict)
+		steps := schema.StepsOf(s.rules.Repeat(tables.Overlay(), s.accept("p:1", trade()), true, nil))
+		equal(t, "the outcome of the retry's first step", schema.OutcomeOf(steps[0].Result), schema.Conflict)
 	}
 }
 
@@ -482,5 +483,5 @@ func TestAPendingRetryOfAPlanPutsTheFirstAnswerInDoubt(t *testing.T) {
 	view, w := s.Overlay(), s.accept("p:1", plan)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
 	answers := view.Notice("a:1", ana.Name).Answers
-	equal(t, "the answers that are in doubt", len(slices.DeleteFunc(answers, func(a state.Answer) bool { return !a.Doubtful })), 2)
+	equal(t, "the answers that are in doubt", len(slices.DeleteFunc(answers, func(a schema.Answer) bool { return !a.Doubtful })), 2)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -28,17 +30,17 @@ func oneOf[T any](r *rand.Rand, values ...T) T { return values[r.IntN(len(values
 
 func (c *crowd) resource() string { return fmt.Sprint("R", c.IntN(14)) }
 func (c *crowd) kind() string     { return oneOf(c.Rand, "tender", "tender", "aircraft") }
-func (c *crowd) point() state.Point {
-	return state.PointAt(44+0.01*float64(c.IntN(5)), -121+0.01*float64(c.IntN(5)))
+func (c *crowd) point() geo.Point {
+	return geo.PointAt(44+0.01*float64(c.IntN(5)), -121+0.01*float64(c.IntN(5)))
 }
 
 func (c *crowd) tags() []string {
 	return oneOf(c.Rand, nil, nil, []string{"foam"}, []string{"type1", "foam"})
 }
 
-func (c *crowd) window() state.Window {
-	start := state.Minute(15 * c.IntN(40))
-	return state.Window{Start: start, End: start + state.Minute(15*(1+c.IntN(6)))}
+func (c *crowd) window() schema.Window {
+	start := schema.Minute(15 * c.IntN(40))
+	return schema.Window{Start: start, End: start + schema.Minute(15*(1+c.IntN(6)))}
 }
 
 // target is a recent id, or one that is about to be used.
@@ -81,30 +83,30 @@ func (c *crowd) fallback() Fallback {
 }
 
 // credential is one of the few that are current. They turn over, or all would soon be revoked.
-func (c *crowd) credential() state.KeyID {
+func (c *crowd) credential() schema.KeyID {
 	n := len(c.ids)/8 + c.IntN(16)
-	return state.KeyID{1, byte(n), byte(n >> 8)}
+	return schema.KeyID{1, byte(n), byte(n >> 8)}
 }
 
 // author mostly has the rights that are needed.
-func (c *crowd) author(needed state.Rights) state.Author {
-	return state.Author{
+func (c *crowd) author(needed schema.Rights) schema.Author {
+	return schema.Author{
 		Name: oneOf(c.Rand, "ana", "ana", "ben", "cy"), Issued: uint32(len(c.ids) + c.IntN(50)),
-		Rights: oneOf(c.Rand, needed, needed, needed, state.Admin, state.Crew+state.Rights(c.IntN(3))),
-		Token:  state.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, state.KeyID{}, c.credential())},
-		Via:    state.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, state.KeyID{}, c.credential())},
+		Rights: oneOf(c.Rand, needed, needed, needed, schema.Admin, schema.Crew+schema.Rights(c.IntN(3))),
+		Token:  schema.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, schema.KeyID{}, c.credential())},
+		Via:    schema.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, schema.KeyID{}, c.credential())},
 	}
 }
 
-func (c *crowd) revocation() state.Revocation {
-	return oneOf(c.Rand, state.Revocation{Token: c.credential()}, state.Revocation{Replica: c.credential(), Issued: c.IntN(2) == 0},
-		state.Revocation{Name: oneOf(c.Rand, "ana", "ben"), Before: uint32(len(c.ids) + c.IntN(50))})
+func (c *crowd) revocation() schema.Revocation {
+	return oneOf(c.Rand, schema.Revocation{Token: c.credential()}, schema.Revocation{Replica: c.credential(), Issued: c.IntN(2) == 0},
+		schema.Revocation{Name: oneOf(c.Rand, "ana", "ben"), Before: uint32(len(c.ids) + c.IntN(50))})
 }
 
 func (c *crowd) next() (id string, r Request) {
 	switch n := c.IntN(20); {
 	case n < 3 || len(c.ids) < 10:
-		r = Request{Op: Put, Resource: state.Resource{ID: c.resource(), Kind: c.kind(), At: c.point(), Tags: c.tags(), InService: c.IntN(8) > 0}}
+		r = Request{Op: Put, Resource: schema.Resource{ID: c.resource(), Kind: c.kind(), At: c.point(), Tags: c.tags(), InService: c.IntN(8) > 0}}
 	case n == 3 && c.IntN(2) == 0:
 		r = Request{Op: Revoke, Revocation: c.revocation(), Note: oneOf(c.Rand, "", "lost")}
 	case n < 12:
@@ -154,9 +156,9 @@ func next(r state.Reader, s bayou.Stream) bayou.Name {
 	return bayou.Name{Stream: s, Seq: r.Passed(uint64(s)) + 1}
 }
 
-func decoded(t testing.TB, row string) *state.Result {
+func decoded(t testing.TB, row string) *schema.Result {
 	t.Helper()
-	var res state.Result
+	var res schema.Result
 	must(t, res.Decode(row))
 	return &res
 }
@@ -200,8 +202,8 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	e, m := entry{Write: c.accept(b.reader(), id, r)}, b.models[len(b.models)-1].clone()
 	var accepted Request
 	must(t, accepted.Decode(e.Body))
-	var outcome state.Outcome
-	var slots []state.Slot
+	var outcome schema.Outcome
+	var slots []schema.Slot
 	if _, taken := m.writes[id]; taken {
 		same := c.IntN(2) == 0
 		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same, nil)
@@ -253,12 +255,12 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		booking, _ := s.Booking(id)
 		equal(t, "booking "+id, booking, m.booking(id))
 	}
-	var fleet []state.Resource
+	var fleet []schema.Resource
 	for _, id := range slices.Sorted(maps.Keys(m.fleet)) {
 		fleet = append(fleet, m.fleet[id])
 		_, tentative, _ := s.Resource(id)
 		equal(t, id+" is tentative", tentative, m.putLate[id])
-		for _, w := range []state.Window{{End: state.MinuteMax}, c.window()} {
+		for _, w := range []schema.Window{{End: schema.MinuteMax}, c.window()} {
 			equal(t, "claims of "+id, s.Claims(id, w, 1000), m.claims(id, w))
 		}
 	}
@@ -270,12 +272,12 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		got = append(got, r.ID)
 	}
 	for _, r := range m.nearest(Fallback{Kind: "tender", WithinM: 3000}, at) {
-		if m.passes(state.Slot{Resource: r.ID, Window: w}, "", nil) {
+		if m.passes(schema.Slot{Resource: r.ID, Window: w}, "", nil) {
 			want = append(want, r.ID)
 		}
 	}
 	equal(t, "free tenders", got, want)
-	compareList(t, s, m, state.Filter{Labels: state.Labels{Owner: oneOf(c.Rand, "", "ana", "cy")}, Window: oneOf(c.Rand, w, state.Window{End: state.MinuteMax})})
+	compareList(t, s, m, state.Filter{Labels: schema.Labels{Owner: oneOf(c.Rand, "", "ana", "cy")}, Window: oneOf(c.Rand, w, schema.Window{End: schema.MinuteMax})})
 }
 
 func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
@@ -286,8 +288,8 @@ func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
 		page, after = s.Bookings(f, *after, 3)
 		got = append(got, page...)
 	}
-	start := func(b state.Booking) state.Minute {
-		first := state.MinuteMax
+	start := func(b state.Booking) schema.Minute {
+		first := schema.MinuteMax
 		for _, slot := range b.Slots {
 			if slot.Overlaps(f.Window) {
 				first = min(first, slot.Start)
@@ -296,7 +298,7 @@ func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
 		return first
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.bookings)) {
-		if b := m.booking(id); start(b) < state.MinuteMax && (f.Owner == "" || f.Owner == b.By) {
+		if b := m.booking(id); start(b) < schema.MinuteMax && (f.Owner == "" || f.Owner == b.By) {
 			want = append(want, b)
 		}
 	}
@@ -307,7 +309,7 @@ func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
 // withoutNotices leaves out what names commits.
 func withoutNotices(t *testing.T, result string) string {
 	res := decoded(t, result)
-	res.Effects = slices.DeleteFunc(res.Effects, func(e state.Effect) bool { return e.Kind == state.PutNotice })
+	res.Effects = slices.DeleteFunc(res.Effects, func(e schema.Effect) bool { return e.Kind == schema.PutNotice })
 	return res.Encode()
 }
 
@@ -317,8 +319,8 @@ type deciding struct {
 	final bool
 }
 
-func (d deciding) ShutsOut(via state.Credential) bool {
-	return d.final && d.Bars(&state.Author{Via: via}) != state.CauseNone
+func (d deciding) ShutsOut(via schema.Credential) bool {
+	return d.final && d.Bars(&schema.Author{Via: via}) != schema.CauseNone
 }
 
 // replay decides all the committed writes again in one overlay, where ids get other keys.
@@ -357,7 +359,7 @@ func TestStateAgreesWithModel(t *testing.T) {
 				case n < 15:
 					fork := oneOf(c.Rand, b.tables.Fork, b.tables.Detach, func() *state.Tables { return throughCheckpoint(t, b.tables) })
 					branches = []*branch{b, newBranch(fork(), rules, b.models[0], b.commits)}
-					all := state.Filter{Window: state.Window{End: state.MinuteMax}}
+					all := state.Filter{Window: schema.Window{End: schema.MinuteMax}}
 					equal(t, "changes of the copy", branches[1].tables.Changes(all, 0, state.Cursor{}, 1000), b.tables.Changes(all, 0, state.Cursor{}, 1000))
 				default:
 					b.execute(t, c, id, r, state.Known{Depth: len(b.models) - 1})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -58,8 +59,8 @@ func (l *pastLog) gave(r state.Reader, id, note string) bool {
 		return false
 	}
 	l.notesLeft--
-	var res state.Result
-	return res.Decode(cmp.Or(resultOfStep(state.StepsOf(result), id), result)) == nil && res.Note() == note
+	var res schema.Result
+	return res.Decode(cmp.Or(resultOfStep(schema.StepsOf(result), id), result)) == nil && res.Note() == note
 }
 
 // acceptedAt reports whether the write with an id is known to be one of this site.
@@ -68,6 +69,6 @@ func (l *pastLog) acceptedAt(r state.Reader, id, site string) bool {
 		return false
 	}
 	body, result, _ := l.fetch(r, id)
-	var res state.Result
+	var res schema.Result
 	return body != "" && res.Decode(result) == nil && cmp.Or(res.Site(), split(body).site) == site
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -25,7 +26,7 @@ func (r *Request) incidentRow() string {
 }
 
 func (putIncidentOp) append(b []byte, r *Request) []byte {
-	return append(state.AppendText(b, r.Registration.Name), r.incidentRow()...)
+	return append(schema.AppendText(b, r.Registration.Name), r.incidentRow()...)
 }
 
 func (putIncidentOp) read(in reader, r *Request) bool {
@@ -50,32 +51,32 @@ func (putIncidentOp) check(r *Request) *FieldError {
 	return checkPoint(i.At)
 }
 
-func (putIncidentOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.PutIncident && e.Of == r.Registration.Name && e.Note == r.incidentRow()
+func (putIncidentOp) couldGive(r *Request, e *schema.Effect) bool {
+	return e.Kind == schema.PutIncident && e.Of == r.Registration.Name && e.Note == r.incidentRow()
 }
 
-func (putIncidentOp) target(r *Request) state.Target {
-	return state.Target{Table: state.IncidentTable, ID: state.IncidentKey(r.Registration.Name)}
+func (putIncidentOp) target(r *Request) schema.Target {
+	return schema.Target{Table: schema.IncidentTable, ID: state.IncidentKey(r.Registration.Name)}
 }
 
-func (putIncidentOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (putIncidentOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
 	full := len(r.Incidents()) >= state.IncidentsMax && r.Incident(req.Registration.Name) == nil
-	putEntry(r, w, req, res, state.Effect{Kind: state.PutIncident, Of: req.Registration.Name, Note: req.incidentRow()}, full)
+	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutIncident, Of: req.Registration.Name, Note: req.incidentRow()}, full)
 	return len(r.Incidents()) / entriesPerWork
 }
 
 // entriesPerWork is how many rows of the register are copied in one unit of work.
 const entriesPerWork = 64
 
-func putEntry(r state.Reader, w *bayou.Write, req *Request, res *state.Result, e state.Effect, full bool) {
+func putEntry(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, e schema.Effect, full bool) {
 	const wholeRow = 1
 	switch {
 	case superseded(r, w, req) != 0:
-		res.Cause = state.CauseSuperseded
+		res.Cause = schema.CauseSuperseded
 	case full && !req.Removes:
-		res.Cause = state.CauseTooMany
+		res.Cause = schema.CauseTooMany
 	default:
-		*res.Add(e.Kind), res.Outcome = e, state.Applied
+		*res.Add(e.Kind), res.Outcome = e, schema.Applied
 		addOrder(w, req, res, wholeRow)
 	}
 }
@@ -91,7 +92,7 @@ func (r *Request) limitRow() string {
 }
 
 func (putLimitOp) append(b []byte, r *Request) []byte {
-	return append(state.AppendText(b, r.Limit.ID), r.limitRow()...)
+	return append(schema.AppendText(b, r.Limit.ID), r.limitRow()...)
 }
 
 func (putLimitOp) read(in reader, r *Request) bool {
@@ -123,16 +124,16 @@ func (putLimitOp) check(r *Request) *FieldError {
 	return checkName("tag", l.Tag, TagMax)
 }
 
-func (putLimitOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.PutLimit && e.Of == r.Limit.ID && e.Note == r.limitRow()
+func (putLimitOp) couldGive(r *Request, e *schema.Effect) bool {
+	return e.Kind == schema.PutLimit && e.Of == r.Limit.ID && e.Note == r.limitRow()
 }
 
-func (putLimitOp) target(r *Request) state.Target {
-	return state.Target{Table: state.LimitTable, ID: r.Limit.ID}
+func (putLimitOp) target(r *Request) schema.Target {
+	return schema.Target{Table: schema.LimitTable, ID: r.Limit.ID}
 }
 
-func (putLimitOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (putLimitOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
 	full := len(r.Limits()) >= state.LimitsMax && !slices.ContainsFunc(r.Limits(), func(l *state.Limit) bool { return l.ID == req.Limit.ID })
-	putEntry(r, w, req, res, state.Effect{Kind: state.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, full)
+	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, full)
 	return 0
 }

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
-func registering(name string, at state.Point, priority uint8) Request {
+func registering(name string, at geo.Point, priority uint8) Request {
 	return Request{Op: PutIncident, By: dispatcher, Registration: &state.Incident{Name: name, At: at, Priority: priority}}
 }
 
@@ -20,7 +22,7 @@ func (r Request) at(incident string) Request {
 
 func describing(unit string, attributes map[string]string) Request {
 	r := putAt(unit, 44, -121).from(dispatcher)
-	r.Describes, r.Resource.Attributes = true, state.AttributesOf(attributes)
+	r.Describes, r.Resource.Attributes = true, schema.AttributesOf(attributes)
 	return r
 }
 
@@ -74,7 +76,7 @@ func TestPriorityOrdersListsAndChangesNoResult(t *testing.T) {
 			equal(t, "the requests", unfilled, []string{"a:3/3", "a:2/1", "a:4/1", "a:1/3", "a:0/0", "a:5/0"})
 		}
 		var changed []string
-		for _, c := range listOf(tables, state.Filter{Window: state.Window{End: state.MinuteMax}, ByPriority: true}, 0) {
+		for _, c := range listOf(tables, state.Filter{Window: schema.Window{End: schema.MinuteMax}, ByPriority: true}, 0) {
 			changed = append(changed, c.Booking)
 		}
 		equal(t, "the changes", changed, []string{"a:2", "a:4", "a:1", "a:3", "a:0", "a:5"})
@@ -88,7 +90,7 @@ func TestTheRegisterKeepsAnAuthorsLastWord(t *testing.T) {
 	f.do("hq:1", registering(name, atOtherFire, 1), "rejected superseded")
 	f.do("a:1", registering(name, atOtherFire, 1).from(ana), "rejected no_rights")
 	equal(t, "the priority", f.Incident(name).Priority, 2)
-	f.do("hq:4", registering(name, state.Point{}, 0).with(func(r *Request) { r.Removes = true }), "applied")
+	f.do("hq:4", registering(name, geo.Point{}, 0).with(func(r *Request) { r.Removes = true }), "applied")
 	f.do("hq:3", registering(name, atCamp, 2), "rejected superseded")
 	equal(t, "the sum", f.Sum(), empty)
 	for i := range state.LimitsMax {
@@ -112,7 +114,7 @@ func TestAConditionReadsAttributes(t *testing.T) {
 			f := newFire(t)
 			f.do("put:1", describing("B", map[string]string{"gallons": "900", "vendor": "Acme"}), "applied")
 			f.do("put:2", describing("C", map[string]string{"gallons": "4000", "vendor": "Bolt", "type": "2"}), "applied")
-			search := Fallback{Kind: "tender", WithinM: 1000, Near: new(state.PointAt(44, -121)), Where: where}
+			search := Fallback{Kind: "tender", WithinM: 1000, Near: new(geo.PointAt(44, -121)), Where: where}
 			f.do("a:1", Request{Op: Book, By: ana, Needs: []Need{{Window: theHour, Else: []Fallback{search}}}}, want)
 		})
 	}
@@ -129,7 +131,7 @@ func TestAttributesStayUntilAPutGivesOthers(t *testing.T) {
 	f.do("put:2", describing("a", map[string]string{"phone": "555 0100"}), "applied")
 	f.do("put:4", putAt("A", 44, -121).from(dispatcher), "applied")
 	f.do("put:1", describing("A", map[string]string{"phone": "old"}), "rejected superseded")
-	f.sends("A", state.PointAt(44, -121))
+	f.sends("A", geo.PointAt(44, -121))
 	has(f.Tables, "555 0100")
 	f.do("put:3", describing("A", map[string]string{"phone": "555 0199"}), "applied") // the later put has left them
 	f.do("put:5", describing("A", nil), "applied")
@@ -139,14 +141,14 @@ func TestAttributesStayUntilAPutGivesOthers(t *testing.T) {
 }
 
 func TestATrackerOnlyMovesUnits(t *testing.T) {
-	f, tracker := newFire(t), state.Author{Name: "ana", Rights: state.Track}
+	f, tracker := newFire(t), schema.Author{Name: "ana", Rights: schema.Track}
 	f.do("a:1", wants("A60-120"), "booked A60-120")
-	f.do("t:1", Request{Op: Move, By: tracker, Resource: state.Resource{ID: "A", At: atCamp}}, "applied")
+	f.do("t:1", Request{Op: Move, By: tracker, Resource: schema.Resource{ID: "A", At: atCamp}}, "applied")
 	for i, r := range []Request{wants("B60-120"), cancelOf("a:1"), putAt("D", 1, 1), registering("Oak", atCamp, 1), planning("s:", anyway(wants("B60-120")))} {
 		f.do(fmt.Sprint("t:", 2+i), r.from(tracker), "rejected no_rights")
 	}
-	for _, rights := range []state.Rights{state.Read, state.Backup} {
-		r := wants("B60-120").from(state.Author{Name: "map", Rights: rights})
+	for _, rights := range []schema.Rights{schema.Read, schema.Backup} {
+		r := wants("B60-120").from(schema.Author{Name: "map", Rights: rights})
 		equal(t, "it has the rights", r.HasRights(), false)
 		equal(t, "a peer takes it", Check(r.Encode()) == nil, false)
 	}
@@ -165,7 +167,7 @@ func TestWhatIsNewNeedsItsLevel(t *testing.T) {
 		"book.override":               {overriding, "rejected above_level"},
 		"book.needs":                  {anywhere, "rejected above_level"},
 		"plan[0].do[0].book.override": {planning("s:", anyway(overriding)).from(dispatcher), "rejected malformed"},
-		"Authorization":               {Request{Op: Move, By: state.Author{Name: "t", Rights: state.Track}, Resource: state.Resource{ID: "A"}}, "rejected above_level"},
+		"Authorization":               {Request{Op: Move, By: schema.Author{Name: "t", Rights: schema.Track}, Resource: schema.Resource{ID: "A"}}, "rejected above_level"},
 		"book.needs[0].else[0].where": {wants("Z60-120").with(func(r *Request) {
 			r.Needs[0].Else = []Fallback{{Kind: "tender", WithinM: WithinMaxM, Near: &atCamp, Where: `attrs.a == ""`}}
 		}), "rejected unknown_resource"},
@@ -190,7 +192,7 @@ func TestBadEntriesNameTheirField(t *testing.T) {
 	}{
 		{registering("  ", atCamp, 0), "put_incident.name"},
 		{registering("Oak", atCamp, 6), "put_incident.priority"},
-		{registering("Oak", state.Point{Lat: 91 * state.Degree}, 0), "put_incident.lat"},
+		{registering("Oak", geo.Point{Lat: 91 * geo.Degree}, 0), "put_incident.lat"},
 		{limiting("a b", 1, 2), "put_limit.id"},
 		{limiting("l", 0, 2), "put_limit.hours"},
 		{limiting("l", 2, 2), "put_limit.hours"},

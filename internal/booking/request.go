@@ -4,6 +4,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
 	"emberline/internal/release"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -13,10 +15,10 @@ type Fallback struct {
 	Resource string
 
 	Kind    string
-	WithinM uint32       // inclusive
-	Near    *state.Point // nil: the place of the incident if that is registered, or else the need's Place
-	Tags    []string     // all must be present
-	Where   string       // a CEL condition on the candidate
+	WithinM uint32     // inclusive
+	Near    *geo.Point // nil: the place of the incident if that is registered, or else the need's Place
+	Tags    []string   // all must be present
+	Where   string     // a CEL condition on the candidate
 
 	Shift int32 // minutes
 	Until int32 // if set, every further multiple of Shift up to this is tried in turn
@@ -37,44 +39,44 @@ func (f *Fallback) steps() int {
 // fallback is a search with a place of its own, or with the incident's.
 type Need struct {
 	Resource string
-	state.Window
+	schema.Window
 	Else []Fallback
 	// Place is where Resource was when the request was accepted, or zero. It is a hint; see place.go.
-	Place state.Point
+	Place geo.Point
 }
 
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
-	Booking              string           // Amend, Cancel, Release: the target
-	IfVersion            string           // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
-	Needs                []Need           // Book, Amend
-	For                  string           // Book, Amend: the owner, if it is not the author or is to change
-	Crew, Incident, Note string           // Book, and Amend as far as Sets goes; the note is also for Revoke
-	Number               string           // Book: that of its request within the incident, unless its own id serves
-	Sets                 Parts            // Amend: those of the three that it gives
-	At                   state.Minute     // Release: zero for when it is accepted
-	Divert               []string         // Book: the bookings and holds that it may displace
-	Override             string           // Book, Amend: why no duty limit is to bind it
-	AtIncident           bool             // Book, Amend: a need may have no other place than the incident's; see LacksPlace
-	Describes            bool             // Put: it replaces the resource's attributes
-	Removes              bool             // PutIncident, PutLimit: only the name or the id counts
-	Registration         *state.Incident  // PutIncident
-	Limit                *state.Limit     // PutLimit
-	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
-	Sighted              uint32           // Move: when the unit was seen there, in seconds since 1970, or zero
-	Window               state.Window     // OutOfService
-	Hold                 *state.HoldTerms // PutHold; SwitchHold uses only ID
-	InForce              bool             // SwitchHold
-	Revocation           state.Revocation // Revoke
-	Level                release.Level    // Upgrade
-	Before               state.Minute     // Archive
-	SpareHolds           bool             // Archive
-	Marks                []changes.Mark   // Seen, Told
-	Conditions           []string         // Plan: that of each alternative, which may be empty
-	Steps                []Step           // Plan: those of all alternatives, in order
-	WriteNote            string           // any operation: about the write itself
-	By                   state.Author
+	Booking              string            // Amend, Cancel, Release: the target
+	IfVersion            string            // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
+	Needs                []Need            // Book, Amend
+	For                  string            // Book, Amend: the owner, if it is not the author or is to change
+	Crew, Incident, Note string            // Book, and Amend as far as Sets goes; the note is also for Revoke
+	Number               string            // Book: that of its request within the incident, unless its own id serves
+	Sets                 Parts             // Amend: those of the three that it gives
+	At                   schema.Minute     // Release: zero for when it is accepted
+	Divert               []string          // Book: the bookings and holds that it may displace
+	Override             string            // Book, Amend: why no duty limit is to bind it
+	AtIncident           bool              // Book, Amend: a need may have no other place than the incident's; see LacksPlace
+	Describes            bool              // Put: it replaces the resource's attributes
+	Removes              bool              // PutIncident, PutLimit: only the name or the id counts
+	Registration         *state.Incident   // PutIncident
+	Limit                *state.Limit      // PutLimit
+	Resource             schema.Resource   // Put; Move uses ID and At, and OutOfService only ID
+	Sighted              uint32            // Move: when the unit was seen there, in seconds since 1970, or zero
+	Window               schema.Window     // OutOfService
+	Hold                 *schema.HoldTerms // PutHold; SwitchHold uses only ID
+	InForce              bool              // SwitchHold
+	Revocation           schema.Revocation // Revoke
+	Level                release.Level     // Upgrade
+	Before               schema.Minute     // Archive
+	SpareHolds           bool              // Archive
+	Marks                []changes.Mark    // Seen, Told
+	Conditions           []string          // Plan: that of each alternative, which may be empty
+	Steps                []Step            // Plan: those of all alternatives, in order
+	WriteNote            string            // any operation: about the write itself
+	By                   schema.Author
 
 	// Two copies of a request may differ in the client's wishes.
 	Keep     bool // Book, Amend, Plan: try Shown first
@@ -91,14 +93,14 @@ type Request struct {
 	// Rules.Decide sets these.
 	timing
 	inPlan    inPlan
-	stated    string            // a book's own id, if a receipt has stated its row before the book has come
-	misjudged bool              // Book, Plan: its refusal as no_rights stands, though it has the rights by now
-	meant     *state.RequestRow // Book: its meantRequest, if it gives a number
-	noted     string            // Book: the write whose note it takes over; see inheritedNote
-	twins     []string          // of which it names one ambiguously; see resolve
-	looked    int               // earlier edits of its row
-	failed    uint8             // Plan: the step that its cause is about
-	instead   *Request          // the step that has taken effect on the booking in its place; see speakers
+	stated    string             // a book's own id, if a receipt has stated its row before the book has come
+	misjudged bool               // Book, Plan: its refusal as no_rights stands, though it has the rights by now
+	meant     *schema.RequestRow // Book: its meantRequest, if it gives a number
+	noted     string             // Book: the write whose note it takes over; see inheritedNote
+	twins     []string           // of which it names one ambiguously; see resolve
+	looked    int                // earlier edits of its row
+	failed    uint8              // Plan: the step that its cause is about
+	instead   *Request           // the step that has taken effect on the booking in its place; see speakers
 
 	siblings       []uint32 // for a step of a pending retry, the NameHash of each step's id
 	hasAgency      bool     // AgencyLevel is in force
@@ -108,14 +110,14 @@ type Request struct {
 // A Copy is what the accepting replica adds to a request.
 type Copy struct {
 	Site     string
-	Accepted uint32       // in seconds since 1970 by that replica's clock
-	Lines    []state.Line // only if the Op is an edit
-	Streams  string       // see Follows
-	Secret   string       // PutHold: see Ticket
-	Keeping  *Keeping     // PutHold, SwitchHold
+	Accepted uint32        // in seconds since 1970 by that replica's clock
+	Lines    []schema.Line // only if the Op is an edit
+	Streams  string        // see Follows
+	Secret   string        // PutHold: see Ticket
+	Keeping  *Keeping      // PutHold, SwitchHold
 
 	// Made is when the request was made, if that was before this copy was accepted.
-	Made state.Minute
+	Made schema.Minute
 	// DatesTicket has the ticket say when that was. An earlier release would refuse such a ticket, so it is set only at PastLevel. It is not encoded.
 	DatesTicket bool
 
@@ -125,7 +127,7 @@ type Copy struct {
 	Again    Shown // and this one's is here
 	Replaces changes.Scope
 	// AnswerOf names the copy whose answer this one shares, if any.
-	AnswerOf  state.Position
+	AnswerOf  schema.Position
 	OfAnother bool  // the view had the booking as somebody else's
 	Revives   bool  // it had the book as lost
 	Outdated  []int // Seen: the marks that record no answer

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // A requestDevice has one session. It takes a new CLIENT at each restart, and goes from camp to camp.
 type requestDevice struct {
-	by             state.Author
+	by             schema.Author
 	session        int
 	start, counter int
 }
@@ -77,7 +78,7 @@ func (r *requestRun) run() {
 
 func (r *requestRun) archive() {
 	r.model.closed += 100
-	r.follower = r.baseAt(state.Minute(r.model.closed))
+	r.follower = r.baseAt(schema.Minute(r.model.closed))
 	r.met["archives"]++
 }
 
@@ -88,10 +89,10 @@ func (r *requestRun) draw(v *requestDevice, verb string) (saying, Request) {
 	s := saying{verb: verb, id: fmt.Sprintf("s%d-%d:%d", v.session, v.start, v.counter), by: v.by.Name, session: v.session, place: v.counter, hours: hours{start, start + 40 + 20*r.rng.IntN(3)}}
 	s.unit = oneOf(r.rng, "A", "B")
 	req := wants(fmt.Sprintf("%s%d-%d", s.unit, s.start, s.end))
-	known := slices.DeleteFunc(slices.Clone(r.books), func(b saying) bool { return b.owner != s.by && v.by.Rights == state.Crew })
+	known := slices.DeleteFunc(slices.Clone(r.books), func(b saying) bool { return b.owner != s.by && v.by.Rights == schema.Crew })
 	if verb == "book" || len(known) == 0 {
 		s.verb, s.booking, s.owner, s.incident = "book", s.id, s.by, "Cedar"
-		if req.Number = oneOf(r.rng, "", "E-1", "E-2", "E-3"); v.by.Rights != state.Crew {
+		if req.Number = oneOf(r.rng, "", "E-1", "E-2", "E-3"); v.by.Rights != schema.Crew {
 			s.owner = oneOf(r.rng, ana, ben).Name
 			if req.For = s.owner; len(known) > 0 {
 				req.Divert = []string{oneOf(r.rng, known...).id}
@@ -109,7 +110,7 @@ func (r *requestRun) draw(v *requestDevice, verb string) (saying, Request) {
 		s.hours, req = hours{}, cancelOf(book.id)
 	case "release":
 		s.end = book.start + 20*r.rng.IntN(3)
-		req = releaseOf(book.id, state.Minute(s.end))
+		req = releaseOf(book.id, schema.Minute(s.end))
 	case "correct":
 		s.verb, s.incident = "amend", "Oak "+s.id
 		req = Request{Op: Amend, Booking: book.id, Sets: IncidentPart, Incident: s.incident}
@@ -126,13 +127,13 @@ func (r *requestRun) speak(v *requestDevice, d *desk) {
 	}
 	s, req := r.draw(v, oneOf(r.rng, "book", "book", "book", "cancel", "cancel", "release", "amend", "amend", "correct"))
 	id, sayings := s.id, []saying{s}
-	if s.verb == "book" && v.by.Rights == state.Crew && r.rng.IntN(5) == 0 {
+	if s.verb == "book" && v.by.Rights == schema.Crew && r.rng.IntN(5) == 0 {
 		next, other := r.draw(v, "book")
 		id, sayings = "plan-"+s.id, append(sayings, next)
 		req = Request{Op: Plan, By: v.by, Keep: true, Conditions: []string{""}, Steps: []Step{{ID: s.id, Request: req}, {ID: next.id, Request: other}}}
 	}
 	if req.HasLines(PastLevel) {
-		req.Lines = []state.Line{{ID: uint64(1000 + v.session), Epoch: uint64(1 + v.start)}}
+		req.Lines = []schema.Line{{ID: uint64(1000 + v.session), Epoch: uint64(1 + v.start)}}
 	}
 	for _, s := range sayings {
 		if r.said[s.id] = s; s.verb == "book" {
@@ -154,12 +155,12 @@ func (r *requestRun) commitAll(d *desk) {
 		must(r, sent.Decode(w.Body))
 		res := r.pass(w)
 		entry{w, res.Encode()}.applyTo(r.T, r.follower, r.commits)
-		if res.Outcome == state.Duplicate {
+		if res.Outcome == schema.Duplicate {
 			r.met["duplicate"]++
 		} else if sent.Op != Plan {
 			r.follow(w.ID, &sent, res, res.Cause)
 		} else {
-			for i, step := range state.StepsOf(res.Encode()) {
+			for i, step := range schema.StepsOf(res.Encode()) {
 				r.follow(step.ID, &sent.Steps[i].Request, decoded(r, step.Result), res.Cause)
 			}
 		}
@@ -170,8 +171,8 @@ func (r *requestRun) commitAll(d *desk) {
 }
 
 // follow tells the model of a write or a step. The cause is that of its plan.
-func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause state.Cause) {
-	s, m, done := r.said[id], &r.model, res.Outcome != state.Rejected
+func (r *requestRun) follow(id string, sent *Request, res *schema.Result, cause schema.Cause) {
+	s, m, done := r.said[id], &r.model, res.Outcome != schema.Rejected
 	s.shown = len(sent.Shown.Slots) > 0
 	r.Logf("%v: %s", s, outline(res)) // shown if the seed fails
 	r.met[res.Cause.String()]++
@@ -182,9 +183,9 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 			r.met["diverted"]++
 		}
 		k := askedFor{s.owner, s.incident, s.number}
-		if filled := len(m.fillers(k)) > 0; filled && done || !filled && res.Cause == state.CauseFilled && !sent.Shown.Stands {
+		if filled := len(m.fillers(k)) > 0; filled && done || !filled && res.Cause == schema.CauseFilled && !sent.Shown.Stands {
 			r.Fatalf("%s is %s, and its request has the bookings %v", id, outline(res), m.fillers(k))
-		} else if !done && !leavesWant(cause) && res.Cause != state.CauseCancelled {
+		} else if !done && !leavesWant(cause) && res.Cause != schema.CauseCancelled {
 			m.bookings[id] = &modelBooking{askedFor: k, hours: s.hours}
 		} else {
 			m.book(s, done, r.ahead[id])
@@ -194,7 +195,7 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 			r.ahead[s.booking] = append(r.ahead[s.booking], s)
 		}
 		return
-	case cause != state.CauseArchived && cause != state.CauseSuperseded:
+	case cause != schema.CauseArchived && cause != schema.CauseSuperseded:
 		row, _ := r.Row(s.booking)
 		m.edit(s, done || row.Incident != b.incident)
 		m.editPart(s, done, res.Cause.AboutSlots())
@@ -203,7 +204,7 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 	row, _ := r.Row(s.booking)
 	b := m.bookings[s.booking]
 	if b.status = [...]string{1: "active", "cancelled", "diverted", "lost", "refused"}[row.Status]; len(row.Slots) > 0 {
-		b.hours = hours{int(row.Slots[0].Start), int(state.EndOf(row.Slots))}
+		b.hours = hours{int(row.Slots[0].Start), int(schema.EndOf(row.Slots))}
 	}
 	if s.by == b.owner && (s.shown || s.verb == "cancel" || s.verb == "release" && s.end <= b.start) {
 		r.answers[s.booking] = append(r.answers[s.booking], answered{id, spell(sent.Shown.Slots)})
@@ -212,14 +213,14 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 
 // compare holds the lists of a voter and of a replica that forgets against the model.
 func (r *requestRun) compare(after string) {
-	for _, crew := range []state.Author{ana, ben} {
+	for _, crew := range []schema.Author{ana, ben} {
 		want := r.model.unfilled(crew.Name)
 		r.met["listed"] += len(want)
 		for _, tables := range []*state.Tables{r.Tables, r.follower} {
 			var got []string
-			page, _ := tables.Unfilled(state.UnfilledFilter{Labels: state.Labels{Owner: crew.Name}}, r.now, state.Cursor{}, 1000)
+			page, _ := tables.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Owner: crew.Name}}, r.now, state.Cursor{}, 1000)
 			for _, u := range page {
-				got = append(got, fmt.Sprint(askedFor{u.Owner, u.Incident, u.Request}, hours{int(u.Asked[0].Start), int(state.EndOf(u.Asked))}, u.Booking))
+				got = append(got, fmt.Sprint(askedFor{u.Owner, u.Incident, u.Request}, hours{int(u.Asked[0].Start), int(schema.EndOf(u.Asked))}, u.Booking))
 			}
 			if slices.Sort(got); !slices.Equal(got, want) {
 				r.Fatalf("after %+v the unfilled requests are\n     %v,\nwant %v", r.said[after], got, want)
@@ -230,7 +231,7 @@ func (r *requestRun) compare(after string) {
 }
 
 // compareChanges demands that a crew is told of each booking without a unit, unless it has given that up or never had one.
-func (r *requestRun) compareChanges(crew state.Author) {
+func (r *requestRun) compareChanges(crew schema.Author) {
 	changes := changesOf(r.Tables, crew)
 	for id, answers := range r.answers {
 		b := r.model.bookings[id]

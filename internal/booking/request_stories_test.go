@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 func (r Request) in(incident string) Request { r.Incident = incident; return r }
 
 func (r Request) inEpoch(epoch uint64) Request {
-	r.Lines = []state.Line{{ID: 7, Epoch: epoch}}
+	r.Lines = []schema.Line{{ID: 7, Epoch: epoch}}
 	return r
 }
 
@@ -62,7 +63,7 @@ func TestANeedIsTheLastWord(t *testing.T) {
 			f.unfilled()
 		},
 		"but not what its crew has asked since": func(f *fire) {
-			for i, by := range []state.Author{dispatcher, ana} {
+			for i, by := range []schema.Author{dispatcher, ana} {
 				id, number := fmt.Sprint("a", i, ":"), fmt.Sprint("E-", i)
 				camp := f.leave("camp")
 				camp.send(id+"1", wants("A60-120").numbered(number), "booked A60-120")
@@ -196,7 +197,7 @@ func TestACrewWhoseUnitIsHandedOverKeepsItsNeed(t *testing.T) {
 			f.pass(f.office.waiting[0])
 			f.office.waiting = nil
 			f.do("b:1", ending("hq:1", ben), "applied")
-			page, _ := f.Unfilled(state.UnfilledFilter{Labels: state.Labels{Incident: "Cedar"}}, f.now, state.Cursor{}, 9)
+			page, _ := f.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Incident: "Cedar"}}, f.now, state.Cursor{}, 9)
 			equal(t, "the requests of Cedar", len(page), 1)
 			f.unfilled("E-1 ana X60-120 unknown_resource")
 		})
@@ -275,7 +276,7 @@ func TestAtLevel3EachRefusedBookIsListedInItsTurn(t *testing.T) {
 		}
 		f.now = 30
 		for _, tables := range []*state.Tables{f.Tables, f.baseAt(30)} {
-			for now, want := range map[state.Minute]string{30: "X200-300", 300: "X500-600", 600: "X800-900"} {
+			for now, want := range map[schema.Minute]string{30: "X200-300", 300: "X500-600", 600: "X800-900"} {
 				equal(t, "the list", unfilledIn(tables, state.UnfilledFilter{}, now, 2), []string{"E-7 ana " + want + " unknown_resource"})
 			}
 		}
@@ -295,7 +296,7 @@ func TestRequestsOfLevel3StayListed(t *testing.T) {
 	f.do("a:5", wants("B60-120").numbered("E-9"), "booked B60-120")
 	f.do("a:6", wants("C60-120"), "booked C60-120")
 	f.do("hq:1", takingFrom("a:6", "C60-120"), "booked C60-120")
-	f.do("up", Request{Op: Upgrade, Level: 4, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+	f.do("up", Request{Op: Upgrade, Level: 4, By: schema.Author{Name: "root", Rights: schema.Admin}}, "applied")
 	f.now = 30
 	f.unfilled("a:6 ana C60-120 diverted", "E-7 ana X200-300 unknown_resource")
 	f.forget(30)
@@ -305,7 +306,7 @@ func TestRequestsOfLevel3StayListed(t *testing.T) {
 
 // covered has a camp with a hold on a unit book that under a number.
 func (f *fire) covered(site, id, unit, number string) *desk {
-	terms := &state.HoldTerms{ID: site, Site: site, Resources: []string{unit}, Window: state.Window{Start: 1, End: 900}, Always: true}
+	terms := &schema.HoldTerms{ID: site, Site: site, Resources: []string{unit}, Window: schema.Window{Start: 1, End: 900}, Always: true}
 	f.do("hold-"+site, Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
 	camp := f.leave(site)
 	camp.setting = Setting{Reach: CutOff, MayCover: true}
@@ -351,7 +352,7 @@ func TestARequestTakesNoUnitFromAFinalOrACoveredBooking(t *testing.T) {
 		},
 		"but a cover that is broken is refused": func(f *fire) {
 			camp := f.covered("camp", id, "A", "E-7")
-			f.do("end", Request{Op: PutHold, Hold: &state.HoldTerms{ID: "camp"}, By: dispatcher}, "applied")
+			f.do("end", Request{Op: PutHold, Hold: &schema.HoldTerms{ID: "camp"}, By: dispatcher}, "applied")
 			f.do("x:1", rival, "booked B60-120")
 			camp.returns("rejected filled")
 			f.tells(ana, id+" lost A60-120> released")
@@ -384,6 +385,6 @@ func TestARequestTakesNoUnitFromAFinalOrACoveredBooking(t *testing.T) {
 
 func TestTheDoubleOfTheLongestNumberCanBeRebooked(t *testing.T) {
 	longest := strings.Repeat("E", LabelMax)
-	newFire(t).do("a:1", wants("A60-120").numbered(state.Doubled(longest, 12)), "booked A60-120")
+	newFire(t).do("a:1", wants("A60-120").numbered(schema.Doubled(longest, 12)), "booked A60-120")
 	equal(t, "a longer number is valid", new(wants("A60-120").numbered(longest+"E")).Validate() == nil, false)
 }

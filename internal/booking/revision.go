@@ -1,6 +1,8 @@
 package booking
 
-import "emberline/internal/state"
+import (
+	"emberline/internal/schema"
+)
 
 // A release may mend a rule without a new level, since replicas only apply effects. The primaries of one log may then
 // differ in that rule, and an audit must know which of them has decided a write. So a committed result names the revision
@@ -11,7 +13,7 @@ import "emberline/internal/state"
 const Revision = 1
 
 // stamp completes the result of a write that has been judged.
-func (m *merge) stamp(res *state.Result) {
+func (m *merge) stamp(res *schema.Result) {
 	if m.revised && res.At != 0 {
 		res.SetRevision(Revision)
 	}

@@ -9,7 +9,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // The row of a request is By, Site, After as one text, the Op in one byte, the operation's
@@ -58,20 +59,20 @@ func (r *Request) withRow(use func(row []byte)) {
 
 // Append appends the row of r to b.
 func (r *Request) Append(b []byte) []byte {
-	b = appendAccepted(state.AppendAuthor(b, &r.By), r.Op, r.Site, r.After)
-	b, start := state.BeginText(append(b, byte(r.Op)))
+	b = appendAccepted(schema.AppendAuthor(b, &r.By), r.Op, r.Site, r.After)
+	b, start := schema.BeginText(append(b, byte(r.Op)))
 	if op := operations[r.Op].operation; op != nil {
 		b = op.append(b, r)
 	}
-	return r.appendAttributes(state.EndText(b, start))
+	return r.appendAttributes(schema.EndText(b, start))
 }
 
 func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
-	b, start := state.BeginText(state.AppendText(b, site))
+	b, start := schema.BeginText(schema.AppendText(b, site))
 	if op.IsEdit() || op == Seen {
 		b = appendNames(b, after)
 	}
-	return state.EndText(b, start)
+	return schema.EndText(b, start)
 }
 
 func appendNames(b []byte, names []bayou.Name) []byte {
@@ -83,7 +84,7 @@ func appendNames(b []byte, names []bayou.Name) []byte {
 
 // readAfter reads what appendNames wrote into r.After, and reports whether that could have made the row.
 func (r *Request) readAfter(row string) bool {
-	in := state.ReadRow(row)
+	in := schema.ReadRow(row)
 	for in.Rest() != "" && len(r.After) < AfterMax {
 		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()})
 	}
@@ -94,7 +95,7 @@ func appendNeeds(b []byte, needs []Need) []byte {
 	b = binary.AppendUvarint(b, uint64(len(needs)))
 	for i := range needs {
 		n := &needs[i]
-		b = state.AppendText(b, n.Resource)
+		b = schema.AppendText(b, n.Resource)
 		b = binary.AppendUvarint(b, uint64(n.Start))
 		b = binary.AppendUvarint(b, uint64(n.End-n.Start))
 		b = binary.AppendUvarint(b, uint64(len(n.Else)))
@@ -110,22 +111,22 @@ func appendFallback(b []byte, f *Fallback) []byte {
 	b = append(b, 0)
 	var has byte
 	if f.Resource != "" {
-		has, b = has|hasResource, state.AppendText(b, f.Resource)
+		has, b = has|hasResource, schema.AppendText(b, f.Resource)
 	}
 	if f.Kind != "" {
-		has, b = has|hasKind, state.AppendText(b, f.Kind)
+		has, b = has|hasKind, schema.AppendText(b, f.Kind)
 	}
 	if f.WithinM != 0 {
 		has, b = has|hasWithin, binary.AppendUvarint(b, uint64(f.WithinM))
 	}
 	if f.Near != nil {
-		has, b = has|hasNear, state.AppendPoint(b, *f.Near)
+		has, b = has|hasNear, schema.AppendPoint(b, *f.Near)
 	}
 	if len(f.Tags) != 0 {
-		has, b = has|hasTags, state.AppendTags(b, f.Tags)
+		has, b = has|hasTags, schema.AppendTags(b, f.Tags)
 	}
 	if f.Where != "" {
-		has, b = has|hasWhere, state.AppendText(b, f.Where)
+		has, b = has|hasWhere, schema.AppendText(b, f.Where)
 	}
 	if f.Shift != 0 {
 		has, b = has|hasShift, binary.AppendVarint(b, int64(f.Shift))
@@ -158,16 +159,16 @@ func (r *Request) decodeAt(body string, level release.Level, also uint8) error {
 }
 
 // decode reads no attribute. It takes the points of fallbacks from spare while they last.
-func (r *Request) decode(body string, spare []state.Point) error {
+func (r *Request) decode(body string, spare []geo.Point) error {
 	needs, lines, tags, shown := r.Needs[:0], r.Lines[:0], r.Resource.Tags[:0], r.Shown.Slots[:0]
 	*r = Request{}
 	r.Needs, r.Lines, r.Resource.Tags, r.Shown.Slots = needs, lines, tags, shown
-	row := state.ReadRow(body)
+	row := schema.ReadRow(body)
 	row.Author(&r.By)
 	r.Site = row.Text()
 	after := row.Text()
 	r.Op = Op(row.Byte())
-	in := reader{state.ReadRow(row.Text()), spare}
+	in := reader{schema.ReadRow(row.Text()), spare}
 	r.Attributes = row.Attributes()
 	if !r.readAfter(after) || !row.Done() || r.Op != Plan && !r.hasRoomFor(body) || len(r.Site) > NameMax {
 		return errEnvelope
@@ -203,7 +204,7 @@ type parts struct {
 }
 
 func split(body string) (p parts) {
-	in := state.ReadRow(body)
+	in := schema.ReadRow(body)
 	p.name, _ = in.Text(), in.Text()
 	p.author = body[:len(body)-len(in.Rest())]
 	p.site, _ = in.Text(), in.Text()
@@ -213,7 +214,7 @@ func split(body string) (p parts) {
 
 // attributes returns what follows the operation's fields.
 func (p parts) attributes() string {
-	in := state.ReadRow(p.operation)
+	in := schema.ReadRow(p.operation)
 	in.Byte()
 	in.Text()
 	return in.Rest()
@@ -221,7 +222,7 @@ func (p parts) attributes() string {
 
 // attributeOf returns the value of one attribute of a body, or nothing.
 func attributeOf(body string, tag uint8) string {
-	for in := state.ReadRow(split(body).attributes()); in.Rest() != ""; {
+	for in := schema.ReadRow(split(body).attributes()); in.Rest() != ""; {
 		if found, value := in.Byte(), in.Text(); found == tag && value != "" {
 			return value
 		}
@@ -231,7 +232,7 @@ func attributeOf(body string, tag uint8) string {
 
 // sent returns what the client sent: the operation, less any attributes that a replica added.
 func (p parts) sent() string {
-	in := state.ReadRow(p.operation)
+	in := schema.ReadRow(p.operation)
 	in.Byte()
 	for in.Text(); in.Rest() != "" && in.Rest()[0] < ReplicaTagsFrom; in.Text() {
 		in.Byte()
@@ -247,13 +248,13 @@ func sentBytes(body string) int {
 
 // OpOf returns the Op of a body, if it decodes, without reading on.
 func OpOf(body string) Op {
-	in := state.ReadRow(split(body).operation)
+	in := schema.ReadRow(split(body).operation)
 	return Op(in.Byte())
 }
 
 // AuthorOf returns the author of a body that passes Check, without reading on.
-func AuthorOf(body string) (a state.Author) {
-	in := state.ReadRow(body)
+func AuthorOf(body string) (a schema.Author) {
+	in := schema.ReadRow(body)
 	in.Author(&a)
 	return a
 }
@@ -261,7 +262,7 @@ func AuthorOf(body string) (a state.Author) {
 // A scratchRequest decodes one body after another, in the usual case without allocating.
 type scratchRequest struct {
 	Request
-	points [8]state.Point
+	points [8]geo.Point
 }
 
 // load decodes a body and checks its form, as far as a level goes.
@@ -280,8 +281,8 @@ func (s *scratchRequest) load(body string, level release.Level) error {
 
 // A reader takes the fields of an operation apart.
 type reader struct {
-	state.RowReader
-	spare []state.Point
+	schema.RowReader
+	spare []geo.Point
 }
 
 func (in *reader) nonEmptyText() string {
@@ -294,9 +295,9 @@ func (in *reader) needs(needs []Need) []Need {
 	needs = resize(needs, in.Count(NeedsMax))
 	for i := range needs {
 		n := &needs[i]
-		n.Resource, n.Place = in.Text(), state.Point{}
-		n.Start = state.Minute(in.Uint32())
-		n.End = n.Start + state.Minute(in.Uint32())
+		n.Resource, n.Place = in.Text(), geo.Point{}
+		n.Start = schema.Minute(in.Uint32())
+		n.End = n.Start + schema.Minute(in.Uint32())
 		n.Else = resize(n.Else, in.Count(FallbacksMax))
 		for j := range n.Else {
 			in.fallback(&n.Else[j])
@@ -321,7 +322,7 @@ func (in *reader) fallback(f *Fallback) {
 	}
 	if has&hasNear != 0 {
 		if len(in.spare) == 0 {
-			in.spare = make([]state.Point, 1)
+			in.spare = make([]geo.Point, 1)
 		}
 		f.Near, in.spare = &in.spare[0], in.spare[1:]
 		*f.Near = in.Point()

@@ -10,12 +10,12 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 var (
-	ana        = state.Author{Name: "ana", Rights: state.Crew, Issued: 100, Token: state.Credential{ID: state.KeyID{0xa1}, Issuer: state.KeyID{0xca}}, Via: state.Credential{ID: state.KeyID{0x1a}, Issuer: state.KeyID{0xca}}}
-	dispatcher = state.Author{Name: "dispatch", Rights: state.Dispatcher, Issued: 50, Token: state.Credential{ID: state.KeyID{7: 0xd1}}, Via: state.Credential{ID: state.KeyID{7: 0x0f}}}
+	ana        = schema.Author{Name: "ana", Rights: schema.Crew, Issued: 100, Token: schema.Credential{ID: schema.KeyID{0xa1}, Issuer: schema.KeyID{0xca}}, Via: schema.Credential{ID: schema.KeyID{0x1a}, Issuer: schema.KeyID{0xca}}}
+	dispatcher = schema.Author{Name: "dispatch", Rights: schema.Dispatcher, Issued: 50, Token: schema.Credential{ID: schema.KeyID{7: 0xd1}}, Via: schema.Credential{ID: schema.KeyID{7: 0x0f}}}
 )
 
 func TestRowsRoundTrip(t *testing.T) {
@@ -46,7 +46,7 @@ func TestRowsRoundTrip(t *testing.T) {
 // Rows and their hashes are stored, and compared between replicas of different versions.
 func TestRowsDoNotChange(t *testing.T) {
 	r := bookElse(Fallback{Kind: "tender", WithinM: 20_000, Shift: -60})
-	r.By, r.Crew = state.Author{Name: "ana", Rights: state.Crew, Issued: 5, Token: state.Credential{ID: state.KeyID{7}}}, "E41"
+	r.By, r.Crew = schema.Author{Name: "ana", Rights: schema.Crew, Issued: 5, Token: schema.Credential{ID: schema.KeyID{7}}}, "E41"
 	r.Site = "hq"
 	equal(t, "body", r.Encode(), "\x03ana\x06\x01\x05\x00\x00\x00\x07\x02hq\x00\x00\x1b\x01\x04T-14\x3c\x3c\x01\x46\x06tender\xa0\x9c\x01\x77\x03E41\x00\x00")
 	equal(t, "hash", fmt.Sprintf("%x", new(Rules).Hash(r.Encode())), "010fd0d3df750b60cffdddc4591fdf69")
@@ -62,7 +62,7 @@ func TestHashCoversTheNameAndWhatTheClientSent(t *testing.T) {
 		change func(*Request)
 		same   bool
 	}{
-		"token":               {func(r *Request) { r.By = state.Author{Name: "ana", Rights: state.Admin} }, true},
+		"token":               {func(r *Request) { r.By = schema.Author{Name: "ana", Rights: schema.Admin} }, true},
 		"site and session":    {func(r *Request) { r.Site, r.After = "hq", []bayou.Name{{Stream: 1, Seq: 2}} }, true},
 		"replica's attribute": {func(r *Request) { r.Attributes = attribute(ReplicaTagsFrom) }, true},
 		"client's attribute":  {func(r *Request) { r.Attributes = attribute(1) }, false},
@@ -74,7 +74,7 @@ func TestHashCoversTheNameAndWhatTheClientSent(t *testing.T) {
 	}
 }
 
-func attribute(tag uint8) string { return string(state.AppendAttribute(nil, tag, "later")) }
+func attribute(tag uint8) string { return string(schema.AppendAttribute(nil, tag, "later")) }
 
 func TestBodiesOfLaterReleases(t *testing.T) {
 	r := bookElse()
@@ -108,17 +108,17 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 	r.Site, r.Accepted = strings.Repeat("s", NameMax), math.MaxUint32
 	var waiting []bayou.Name
 	for i := range uint64(LinesMax) {
-		r.Lines = append(r.Lines, state.Line{ID: math.MaxUint64 - LinesMax + i, Epoch: 1 << 60})
+		r.Lines = append(r.Lines, schema.Line{ID: math.MaxUint64 - LinesMax + i, Epoch: 1 << 60})
 		waiting = append(waiting, bayou.Name{Stream: bayou.Stream(math.MaxUint64 - i), Seq: 1 << 40})
 	}
 	r.Follows(waiting)
-	r.Replaces.Named = slices.Repeat([]state.Position{{Stream: math.MaxUint64, Seq: math.MaxUint64}}, state.AnswersMax)
-	longest := state.Slot{Resource: strings.Repeat("x", NameMax), Window: state.Window{Start: state.MinuteMax - 1, End: state.MinuteMax}}
-	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]state.Slot{longest}, NeedsMax)}
+	r.Replaces.Named = slices.Repeat([]schema.Position{{Stream: math.MaxUint64, Seq: math.MaxUint64}}, schema.AnswersMax)
+	longest := schema.Slot{Resource: strings.Repeat("x", NameMax), Window: schema.Window{Start: schema.MinuteMax - 1, End: schema.MinuteMax}}
+	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]schema.Slot{longest}, NeedsMax)}
 	body := r.Encode()
 	must(t, Check(body))
 	equal(t, "the request's hash", HashOf(body), sent)
-	equal(t, "there is room for as many slots that were shown first", len(body)+len(state.AppendSlots(nil, r.Again.Slots)) <= AcceptedBodyMax, true)
+	equal(t, "there is room for as many slots that were shown first", len(body)+len(schema.AppendSlots(nil, r.Again.Slots)) <= AcceptedBodyMax, true)
 }
 
 func TestRejectionContradictsAnotherRequest(t *testing.T) {
@@ -130,7 +130,7 @@ func TestRejectionContradictsAnotherRequest(t *testing.T) {
 	}
 	first := request(func(*Request) {})
 	res := newPrimary().write(t, "a:1", first)
-	equal(t, "outcome", res.Outcome, state.Rejected)
+	equal(t, "outcome", res.Outcome, schema.Rejected)
 	equal(t, "it contradicts its own request", Contradicts(first.Encode(), res.Encode()), false)
 	for name, change := range map[string]func(*Request){
 		"operation": func(r *Request) { r.Op, r.Booking = Amend, "a:0" },

@@ -8,7 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 const wideFleetSize = 5000
@@ -70,8 +71,8 @@ func TestSixteenSearchesGetTheRightAnswer(t *testing.T) {
 			p.write(t, "put:far", putAt("far", 47, -121, "far"))
 			must(t, r.Validate())
 			res := p.write(t, "a:1", r)
-			equal(t, "cause", res.Cause, state.CauseHeld)
-			equal(t, "slots", res.Slots(), []state.Slot{{Resource: "far", Window: r.Needs[0].Window, Choice: FallbacksMax}})
+			equal(t, "cause", res.Cause, schema.CauseHeld)
+			equal(t, "slots", res.Slots(), []schema.Slot{{Resource: "far", Window: r.Needs[0].Window, Choice: FallbacksMax}})
 		})
 	}
 }
@@ -86,8 +87,8 @@ func TestASearchThatRunsOutFailsOnlyItself(t *testing.T) {
 		must(t, r.Validate())
 		e, work := p.commit(t, p.accept(fmt.Sprint("a:", i), r))
 		res := decoded(t, e.result)
-		equal(t, "cause", res.Cause, state.CauseTooCostly)
-		equal(t, "slots", res.Slots(), []state.Slot{{Resource: fmt.Sprint("T-", i+1), Window: r.Needs[0].Window, Choice: 2}})
+		equal(t, "cause", res.Cause, schema.CauseTooCostly)
+		equal(t, "slots", res.Slots(), []schema.Slot{{Resource: fmt.Sprint("T-", i+1), Window: r.Needs[0].Window, Choice: 2}})
 		equal(t, "work is within the budget", work < WorkMax*11/10, true)
 	}
 }
@@ -101,7 +102,7 @@ func TestResultsDoNotDependOnWhatIsRemembered(t *testing.T) {
 		r.Needs[0].Resource = fmt.Sprint("T-", n)
 		p.write(t, fmt.Sprint("held:", n), r)
 	}
-	causes := map[state.Cause]int{}
+	causes := map[schema.Cause]int{}
 	for i := range 12 {
 		r := bookElse(searchWhere(costly), searchWhere(fmt.Sprintf(`"unit-%d" in tags`, rng.IntN(wideFleetSize))), searchWhere(`"foam" in tags`))
 		r.Needs[0].Else[0].WithinM = uint32(rng.IntN(300_000))
@@ -114,7 +115,7 @@ func TestResultsDoNotDependOnWhatIsRemembered(t *testing.T) {
 		equal(t, "budget", p.rules.merge.budget, cold.rules.merge.budget)
 		causes[decoded(t, got.result).Cause]++
 	}
-	equal(t, "some ran out and some didn't", len(causes) > 1 && causes[state.CauseTooCostly] > 0, true)
+	equal(t, "some ran out and some didn't", len(causes) > 1 && causes[schema.CauseTooCostly] > 0, true)
 }
 
 func TestABatchAsksAConditionOnce(t *testing.T) {
@@ -135,11 +136,11 @@ func TestAnswersFollowAResourceThatChanges(t *testing.T) {
 	p := newPrimary()
 	for i, where := range []string{`"foam" in tags`, `lat > 44.5`, `resource.lon > -120.5`, `distance_km > 9`} {
 		r := bookAt(i, ana)
-		r.Needs[0].Resource, r.Needs[0].Else = "", []Fallback{{Kind: "tender", WithinM: WithinMaxM, Near: new(state.PointAt(44, -121)), Where: where}}
+		r.Needs[0].Resource, r.Needs[0].Else = "", []Fallback{{Kind: "tender", WithinM: WithinMaxM, Near: new(geo.PointAt(44, -121)), Where: where}}
 		p.write(t, fmt.Sprint("before:", i), putAt("A", 44, -121, "pump"))
-		equal(t, where+" before", p.write(t, fmt.Sprint("a:", i), r).Outcome, state.Rejected)
+		equal(t, where+" before", p.write(t, fmt.Sprint("a:", i), r).Outcome, schema.Rejected)
 		p.write(t, fmt.Sprint("after:", i), putAt("A", 45, -120, "foam"))
-		equal(t, where+" after", p.write(t, fmt.Sprint("b:", i), r).Outcome, state.Booked)
+		equal(t, where+" after", p.write(t, fmt.Sprint("b:", i), r).Outcome, schema.Booked)
 	}
 }
 
@@ -154,7 +155,7 @@ func TestLoopsOverConstantsAreCharged(t *testing.T) {
 	p.write(t, "first", bookElse())
 	r := bookElse(searchWhere(where))
 	must(t, r.Validate())
-	equal(t, "cause", p.write(t, "a:1", r).Cause, state.CauseTooCostly)
+	equal(t, "cause", p.write(t, "a:1", r).Cause, schema.CauseTooCostly)
 
 	many := "(tags" + strings.Repeat("+tags", 9) + ")"
 	endless := bookElse(searchWhere(fmt.Sprintf(`%s.exists_one(a, %s.exists_one(b, %sfalse))`, many, zeros(100), strings.Repeat("true&&", 30))))
@@ -197,7 +198,7 @@ func TestATrueConditionNeverFailsInSilence(t *testing.T) {
 	long := `tags.exists(t, ` + strings.Repeat(`t.matches("(a?){40}y") || `, 3) + `t == "type1")`
 	r := bookElse(searchWhere(long))
 	must(t, r.Validate())
-	equal(t, "beyond the limit for one candidate", p.write(t, "a:1", r).Cause, state.CauseTooCostly)
+	equal(t, "beyond the limit for one candidate", p.write(t, "a:1", r).Cause, schema.CauseTooCostly)
 
 	res := p.write(t, "a:2", bookElse(searchWhere(`tags.exists(a, tags.exists(b, a == "type1" && b == "night-ops"))`)))
 	equal(t, "within its estimate", res.Slots()[0].Resource, "near")
@@ -206,12 +207,12 @@ func TestATrueConditionNeverFailsInSilence(t *testing.T) {
 // Memory stands in for time here.
 func TestADivertReadsFewClaimsThatItCannotDisplace(t *testing.T) {
 	const units, claims = 20, 512
-	p, all := newPrimary(), state.Window{End: claims}
+	p, all := newPrimary(), schema.Window{End: claims}
 	for n := range units {
 		unit := fmt.Sprint("T-", n)
 		p.write(t, "put:"+unit, putAt(unit, 44, -121))
-		for start := state.Minute(0); start < claims; start++ {
-			p.write(t, fmt.Sprint(unit, ":", start), Request{Op: Book, Needs: []Need{{Resource: unit, Window: state.Window{Start: start, End: start + 1}}}})
+		for start := schema.Minute(0); start < claims; start++ {
+			p.write(t, fmt.Sprint(unit, ":", start), Request{Op: Book, Needs: []Need{{Resource: unit, Window: schema.Window{Start: start, End: start + 1}}}})
 		}
 	}
 	r := Request{Op: Book, By: dispatcher, Needs: []Need{{Resource: "T-0", Window: all, Else: slices.Repeat([]Fallback{searchWhere("")}, FallbacksMax)}}}

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -58,22 +59,22 @@ func NotAMark(i int) *FieldError {
 	return (&FieldError{"", "is not a mark", "send it exactly as /v1/changes gave it"}).under("marks[%d]", i)
 }
 
-func (seenOp) couldGive(*Request, *state.Effect) bool {
+func (seenOp) couldGive(*Request, *schema.Effect) bool {
 	return false // all its effects are incidental
 }
 
-func (seenOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
-	res.Outcome = state.Applied
+func (seenOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *schema.Result) (work int) {
+	res.Outcome = schema.Applied
 	return workPerMark * len(req.Marks)
 }
 
 // acknowledge records the answers of a seen. One that has lost its id or is revoked ends no change, but its
 // owner may go by its marks all the same. Only the primary can tell that from a second copy, which adds nothing.
-func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	if req.Op != Seen || res.Outcome == state.Duplicate && !r.IsTentative() || res.Outcome == state.Rejected && r.Bars(&req.By) == state.CauseNone {
+func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) {
+	if req.Op != Seen || res.Outcome == schema.Duplicate && !r.IsTentative() || res.Outcome == schema.Rejected && r.Bars(&req.By) == schema.CauseNone {
 		return
 	}
-	counts := res.Outcome == state.Applied
+	counts := res.Outcome == schema.Applied
 	if counts {
 		res.Given = req.By.Credentials()
 	}
@@ -81,38 +82,38 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 }
 
 // recordMarks makes each mark an answer to its owner, if that has the name which is given for it. If the marks count, they replace what they name.
-func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *state.Result, counts bool, nameFor func(*changes.Mark) string) {
-	notices, tellings := state.Result{By: res.By}, state.Result{}
-	var rows []state.Row
+func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, counts bool, nameFor func(*changes.Mark) string) {
+	notices, tellings := schema.Result{By: res.By}, schema.Result{}
+	var rows []schema.Row
 	var names []string
 	for i, m := range req.Marks {
 		name, again := nameFor(&m), func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
-		if m.Owner != state.NameHash(name) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
+		if m.Owner != schema.NameHash(name) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
 			continue
 		}
 		row, _ := r.Row(m.Booking)
 		n := r.Notice(m.Booking, name)
 		hadLabels := slices.ContainsFunc(n.Answers, changes.IsOfLabels)
-		early := (len(n.Answers) == 0 || n.Kind == state.Early) && isYetToCome(r, m.Booking, name)
+		early := (len(n.Answers) == 0 || n.Kind == schema.Early) && isYetToCome(r, m.Booking, name)
 		if m.Forgotten && len(m.Slots) == 0 && row.Owner == name && r.Season().Archives(row.Slots) {
 			m.Slots = row.Slots
 		}
 		if !slices.Contains(req.Outdated, i) {
-			word := changes.Word{Answer: state.Answer{Position: positionOf(w.Name), Slots: m.Slots}}
+			word := changes.Word{Answer: schema.Answer{Position: positionOf(w.Name), Slots: m.Slots}}
 			// A voter may have answers about a forgotten booking that the mark does not replace.
 			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != state.No; counts {
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
 			if m.Labelled != 0 && row.Owner == name && len(row.Slots) > 0 && m.Labelled != row.LabelSum() {
-				word.Says = state.SaysRelabelled
+				word.Says = schema.SaysRelabelled
 			}
 			changes.Record(&n, word, word.Position, r)
 			n.GivesUp = n.GivesUp || counts && len(m.Slots) == 0
 		}
 		if !n.Kind.IsChange() {
-			n.Cause, n.By = state.CauseUndone, ""
-		} else if hadLabels && !slices.ContainsFunc(n.Answers, changes.IsOfLabels) && n.Cause == state.CauseEdited {
-			n.Cause, n.By = state.CauseConcurrent, "" // the edit is acknowledged, so something else is left
+			n.Cause, n.By = schema.CauseUndone, ""
+		} else if hadLabels && !slices.ContainsFunc(n.Answers, changes.IsOfLabels) && n.Cause == schema.CauseEdited {
+			n.Cause, n.By = schema.CauseConcurrent, "" // the edit is acknowledged, so something else is left
 		}
 		e := addNotice(&notices, w, n, &row, early)
 		if rows, names = append(rows, row), append(names, name); counts {
@@ -120,24 +121,24 @@ func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 		} else if req.Op == Told {
 			addTelling(&tellings, &m)
 		}
-		if e.Notice.Kind == state.Unchanged { // the state has them, and a seen has no room
+		if e.Notice.Kind == schema.Unchanged { // the state has them, and a seen has no room
 			e.Notice.Crew, e.Notice.Incident = "", ""
 		}
 	}
 
 	// A row lets a replica show the notice ahead of the log, or after an archive. Those go that there is no room for.
-	room := state.ResultMax - len(notices.Encode()) - resultSlack
+	room := schema.ResultMax - len(notices.Encode()) - resultSlack
 	if req.Op == Told {
 		room -= len(tellings.Encode())
 	}
 	for i := range rows {
-		alone := state.Result{By: res.By}
+		alone := schema.Result{By: res.By}
 		restateRow(r, w, &alone, &rows[i], names[i])
 		if size := len(alone.Encode()) - len(res.By); rows[i].ID != "" && !rows[i].IsDisplaced() && size <= room {
 			restateRow(r, w, res, &rows[i], names[i])
 			room -= size
 		}
-		*res.Add(state.PutNotice) = notices.Effects[i]
+		*res.Add(schema.PutNotice) = notices.Effects[i]
 	}
 	res.Effects = append(res.Effects, tellings.Effects...)
 }
@@ -145,7 +146,7 @@ func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 // resultSlack is more than a result has besides its author's name and its effects.
 const resultSlack = 128
 
-func restateRow(r state.Reader, w *bayou.Write, res *state.Result, row *state.Row, told string) {
-	res.Add(state.PutBooking).SetRow(row, w.ID, res.By)
+func restateRow(r state.Reader, w *bayou.Write, res *schema.Result, row *schema.Row, told string) {
+	res.Add(schema.PutBooking).SetRow(row, w.ID, res.By)
 	restateNotice(r, res, row, told)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/fold"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // Shown is what a replica answered a book or an edit of a booking with. It is part of the signed write, so every
@@ -14,14 +14,14 @@ import (
 type Shown struct {
 	// Pending is set if the replica had no answer to give. Its first real result is then a change.
 	Pending bool
-	Known   bool         // it was a rejection, or had slots
-	Slots   []state.Slot // one for each need, and then any that the booking keeps
-	Cause   state.Cause  // why they were not the first choice
+	Known   bool          // it was a rejection, or had slots
+	Slots   []schema.Slot // one for each need, and then any that the booking keeps
+	Cause   schema.Cause  // why they were not the first choice
 	Cover   Cover
-	At      state.Minute // from which some were cut short, or a release gives time back
-	Code    string       // see Ticket
+	At      schema.Minute // from which some were cut short, or a release gives time back
+	Code    string        // see Ticket
 	// Unsettled is the worked time that the booking had only by writes which were still waiting; see regain.
-	Unsettled []state.Slot
+	Unsettled []schema.Slot
 
 	// Stands is set if it was a rejection that the crew has taken for final. It then has a Cause, which is about this need or step.
 	Stands bool
@@ -32,21 +32,21 @@ type Shown struct {
 func (s *Shown) granted(op Op) bool { return len(s.Slots) > 0 || !op.books() && !s.Known && !s.Pending }
 
 // shownOf returns the outcome and the slots of a result as an answer.
-func shownOf(op Op, res *state.Result) Shown {
+func shownOf(op Op, res *schema.Result) Shown {
 	slots := slices.Clone(res.Slots())
-	return Shown{Known: op.books() || res.Outcome != state.Applied || len(slots) > 0, Slots: slots}
+	return Shown{Known: op.books() || res.Outcome != schema.Applied || len(slots) > 0, Slots: slots}
 }
 
 // is reports whether the answer has the outcome and the slots of a result.
-func (s *Shown) is(op Op, res *state.Result) bool {
+func (s *Shown) is(op Op, res *schema.Result) bool {
 	other := shownOf(op, res)
-	return !s.Pending && s.Known == other.Known && state.SameSlots(s.Slots, other.Slots)
+	return !s.Pending && s.Known == other.Known && schema.SameSlots(s.Slots, other.Slots)
 }
 
 // mayStand reports whether a refusal with this cause can stand. One for time that is over may have had a wrong clock.
-func mayStand(c state.Cause) bool {
-	return c == state.CauseUnmet || c == state.CauseIDTaken ||
-		state.CauseNone < c && c <= state.CauseOverLimit && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
+func mayStand(c schema.Cause) bool {
+	return c == schema.CauseUnmet || c == schema.CauseIDTaken ||
+		schema.CauseNone < c && c <= schema.CauseOverLimit && c != schema.CausePast && c != schema.CauseForeignID && c != schema.CauseAboveLevel
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -73,7 +73,7 @@ func (n *Need) Fallback(choice int) *Fallback {
 var noFallback Fallback
 
 // Slot returns the slot that a pick stands for, if the need could get it.
-func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
+func (n *Need) Slot(p Pick) (slot schema.Slot, ok bool) {
 	if p.Choice < 0 || p.Choice > len(n.Else) {
 		return slot, false
 	}
@@ -81,7 +81,7 @@ func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
 	if p.Step < 0 || p.Step >= f.steps() {
 		return slot, false
 	}
-	if slot = (state.Slot{Resource: p.Resource, Choice: p.Choice}); !f.Searches() {
+	if slot = (schema.Slot{Resource: p.Resource, Choice: p.Choice}); !f.Searches() {
 		slot.Resource = cmp.Or(f.Resource, n.Resource)
 	}
 	slot.Window, ok = n.Shifted(f.Shift * int32(p.Step+1))
@@ -89,7 +89,7 @@ func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
 }
 
 // Pick is the inverse of Slot. The slot may have been cut short at its start, and have another spelling.
-func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
+func (n *Need) Pick(slot schema.Slot) (p Pick, ok bool) {
 	if p.Choice = slot.Choice; p.Choice < 0 || p.Choice > len(n.Else) {
 		return p, false
 	}
@@ -106,17 +106,17 @@ func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 }
 
 // CouldFill reports whether the request's needs could get these slots in some state. An amend may keep more.
-func (r *Request) CouldFill(slots []state.Slot) bool {
+func (r *Request) CouldFill(slots []schema.Slot) bool {
 	return r.couldPick(slots) || r.Op == Amend && len(r.Needs) > 0 && r.couldRefill(slots)
 }
 
 // couldPick reports whether the slots are a pick for each need, some of them cut short at one minute, and then any that an amend keeps.
-func (r *Request) couldPick(slots []state.Slot) bool {
+func (r *Request) couldPick(slots []schema.Slot) bool {
 	cut := r.cutOf(slots)
 	if len(slots) > len(r.Needs) && r.Op == Amend && (cut != 0 || len(r.Needs) == 0) {
 		slots = slots[:len(r.Needs)]
 	}
-	return slices.EqualFunc(r.Needs, slots, func(n Need, slot state.Slot) bool {
+	return slices.EqualFunc(r.Needs, slots, func(n Need, slot schema.Slot) bool {
 		_, ok := n.Pick(slot)
 		return ok && (slot.End-slot.Start == n.End-n.Start || slot.Start == cut)
 	})
@@ -124,9 +124,9 @@ func (r *Request) couldPick(slots []state.Slot) bool {
 
 // needCauses are the reasons for which a need can get another slot than its first choice.
 var needCauses = [256]bool{
-	state.CauseHeld: true, state.CauseOutOfService: true, state.CauseUnknownResource: true, state.CauseOwnNeed: true,
-	state.CauseNoneNearby: true, state.CauseTooCostly: true, state.CauseOnHold: true, state.CauseOwnHold: true,
-	state.CausePast: true, state.CauseOverLimit: true,
+	schema.CauseHeld: true, schema.CauseOutOfService: true, schema.CauseUnknownResource: true, schema.CauseOwnNeed: true,
+	schema.CauseNoneNearby: true, schema.CauseTooCostly: true, schema.CauseOnHold: true, schema.CauseOwnHold: true,
+	schema.CausePast: true, schema.CauseOverLimit: true,
 }
 
 // appendShown appends the picks, and the cover if there is one. That is two bytes for most writes. A rejection has none.
@@ -147,7 +147,7 @@ func (r *Request) appendPicks(b []byte) []byte {
 			b = binary.AppendUvarint(b, uint64(p.Step))
 		}
 		if f.Searches() {
-			b = state.AppendText(b, p.Resource)
+			b = schema.AppendText(b, p.Resource)
 		}
 	}
 	return b
@@ -165,11 +165,11 @@ func (r *Request) appendRest(b []byte) []byte {
 			cut |= 1 << i
 		}
 	}
-	return state.AppendSlots(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.At)), cut), further)
+	return schema.AppendSlots(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.At)), cut), further)
 }
 
-func (r *Request) readRest(in *state.RowReader) bool {
-	at, cut, further := state.Minute(in.Uint32()), in.Uint64(), in.Slots(nil)
+func (r *Request) readRest(in *schema.RowReader) bool {
+	at, cut, further := schema.Minute(in.Uint32()), in.Uint64(), in.Slots(nil)
 	slots := slices.Clone(r.Shown.Slots)
 	in.Require(r.Op.IsStep() && r.Op != Cancel && cut>>len(slots) == 0 && (at != 0 || len(further) > 0) && (at != 0) == (cut != 0 || r.Op == Release && at != 0))
 	for i := range slots {
@@ -179,7 +179,7 @@ func (r *Request) readRest(in *state.RowReader) bool {
 		}
 	}
 	slots = append(slots, further...)
-	in.Require(len(further) == 0 || r.Shown.Known && len(slots) <= state.SlotsMax && (r.Op == Release || r.couldPick(slots) && len(r.Shown.Slots) == len(r.Needs)))
+	in.Require(len(further) == 0 || r.Shown.Known && len(slots) <= schema.SlotsMax && (r.Op == Release || r.couldPick(slots) && len(r.Shown.Slots) == len(r.Needs)))
 	in.Require(haveNames(further))
 	if in.Done() {
 		r.Shown.At, r.Shown.Slots = at, slots
@@ -191,7 +191,7 @@ func (r *Request) readRest(in *state.RowReader) bool {
 func (r *Request) appendAgain(b []byte) []byte {
 	a := &r.Again
 	if b = append(b, flagIf(a.Pending, 1)|flagIf(a.Known, 2)|flagIf(r.againAsShown(), 4)); a.Known && !r.againAsShown() {
-		b = state.AppendSlots(b, a.Slots)
+		b = schema.AppendSlots(b, a.Slots)
 	}
 	return b
 }
@@ -200,7 +200,7 @@ func (r *Request) againAsShown() bool {
 	return len(r.Again.Slots) > 0 && slices.Equal(r.Again.Slots, r.Shown.Slots)
 }
 
-func (r *Request) readAgain(in *state.RowReader) bool {
+func (r *Request) readAgain(in *schema.RowReader) bool {
 	var a Shown
 	switch in.Byte() {
 	case 0:
@@ -222,13 +222,13 @@ func (r *Request) readAgain(in *state.RowReader) bool {
 	return in.Done()
 }
 
-func (r *Request) readShown(in *state.RowReader) bool {
+func (r *Request) readShown(in *schema.RowReader) bool {
 	if in.Rest() == "" {
 		r.Shown.Known = true
 		return true
 	}
-	shown := Shown{Known: true, Slots: r.Shown.Slots[:0], Cause: state.Cause(in.Byte())}
-	in.Require(len(r.Needs) > 0 && (shown.Cause == state.CauseNone || needCauses[shown.Cause]))
+	shown := Shown{Known: true, Slots: r.Shown.Slots[:0], Cause: schema.Cause(in.Byte())}
+	in.Require(len(r.Needs) > 0 && (shown.Cause == schema.CauseNone || needCauses[shown.Cause]))
 	for i := range r.Needs {
 		n := &r.Needs[i]
 		p := Pick{Choice: in.Count(len(n.Else))}

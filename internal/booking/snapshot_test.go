@@ -5,6 +5,7 @@ import (
 	"iter"
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -51,10 +52,10 @@ func TestAListFromASnapshotIsTheSameWhateverHappensInItsPauses(t *testing.T) {
 func TestAnIndexThatASnapshotHasBuiltServesItsSource(t *testing.T) {
 	f := newFire(t)
 	book := func(n int) {
-		equal(t, "the book", f.write(t, fmt.Sprint("a:", n), wants(fmt.Sprintf("A%d-%d", 100+10*n, 110+10*n))).Outcome, state.Booked)
+		equal(t, "the book", f.write(t, fmt.Sprint("a:", n), wants(fmt.Sprintf("A%d-%d", 100+10*n, 110+10*n))).Outcome, schema.Booked)
 	}
 	count := func(view state.Reader) int {
-		page, _ := view.Bookings(state.Filter{Labels: state.Labels{Owner: "ana"}, Window: allTime}, state.Cursor{}, 1000)
+		page, _ := view.Bookings(state.Filter{Labels: schema.Labels{Owner: "ana"}, Window: allTime}, state.Cursor{}, 1000)
 		return len(page)
 	}
 	cutShort := func() (cut bool) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -34,7 +35,7 @@ func (r *Request) resolve(view state.Reader) {
 		}
 	}
 	// A replica may have shown a resource whose waiting put has since lost to one with another spelling.
-	for _, slots := range [...][]state.Slot{r.Shown.Slots, r.Again.Slots} {
+	for _, slots := range [...][]schema.Slot{r.Shown.Slots, r.Again.Slots} {
 		for i := range slots {
 			if i >= len(r.Needs) || slots[i].Resource != r.Needs[i].Resource {
 				spell(&slots[i].Resource)
@@ -105,10 +106,10 @@ func (r *Request) spelt(view state.Reader) *Request {
 }
 
 // sameTerms reports whether two holds are the same but for the spelling of their resources.
-func sameTerms(a, b state.HoldTerms) bool {
+func sameTerms(a, b schema.HoldTerms) bool {
 	same := slices.EqualFunc(distinct(a.Resources, fold.Key), distinct(b.Resources, fold.Key), fold.Same)
 	a.Resources = b.Resources
-	return same && slices.Equal(state.AppendHoldTerms(nil, &a), state.AppendHoldTerms(nil, &b))
+	return same && slices.Equal(schema.AppendHoldTerms(nil, &a), schema.AppendHoldTerms(nil, &b))
 }
 
 // appendSpellings appends the index and the resource of each shown slot that its need spells otherwise, since a pick doesn't say.
@@ -120,13 +121,13 @@ func (r *Request) appendSpellings(b []byte) []byte {
 		}
 		p, _ := n.Pick(slot)
 		if typed, _ := n.Slot(p); typed.Resource != slot.Resource {
-			b = state.AppendText(append(b, byte(i)), slot.Resource)
+			b = schema.AppendText(append(b, byte(i)), slot.Resource)
 		}
 	}
 	return b
 }
 
-func (r *Request) readSpellings(in *state.RowReader) bool {
+func (r *Request) readSpellings(in *schema.RowReader) bool {
 	slots := slices.Clone(r.Shown.Slots)
 	for last := -1; in.Rest() != ""; {
 		i, id := int(in.Byte()), in.Text()

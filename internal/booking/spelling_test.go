@@ -6,16 +6,18 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
-var laterHour = state.Window{Start: 40_000_000, End: 40_000_060}
+var laterHour = schema.Window{Start: 40_000_000, End: 40_000_060}
 
 func needing(resource string, otherwise ...Fallback) Request {
 	return Request{Op: Book, By: dispatcher, Needs: []Need{{Resource: resource, Window: laterHour, Else: otherwise}}}
 }
 
-func resourcesOf(res *state.Result) (ids []string) {
+func resourcesOf(res *schema.Result) (ids []string) {
 	for _, s := range res.Slots() {
 		ids = append(ids, s.Resource)
 	}
@@ -26,24 +28,24 @@ func TestAnotherSpellingIsTheSameResource(t *testing.T) {
 	for id, other := range map[string]string{"T-14": "t-14", "Tender 7": "Tender\u00a07", "Cami\u00f3n-2": "Camio\u0301n-2", "T-9": " T-9\u200b"} {
 		p := newPrimary()
 		p.write(t, "put", putAt(id, 44, -121))
-		terms := state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{other, id}, Window: state.Window{End: 60}}
+		terms := schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{other, id}, Window: schema.Window{End: 60}}
 		for i, r := range []Request{
 			putAt(other, 45, -121),
-			{Op: Move, By: dispatcher, Resource: state.Resource{ID: other, At: state.PointAt(46, -121)}},
-			{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: other}, Window: state.Window{End: 60}},
+			{Op: Move, By: dispatcher, Resource: schema.Resource{ID: other, At: geo.PointAt(46, -121)}},
+			{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: other}, Window: schema.Window{End: 60}},
 			{Op: PutHold, By: dispatcher, Hold: &terms},
 			needing(other),
 		} {
 			w := p.accept(fmt.Sprint("w", i), r)
-			if e, _ := p.commit(t, w); state.OutcomeOf(e.result) == state.Rejected || Contradicts(w.Body, e.result) {
+			if e, _ := p.commit(t, w); schema.OutcomeOf(e.result) == schema.Rejected || Contradicts(w.Body, e.result) {
 				t.Errorf("a %s of %+q is rejected, or its retry would be a conflict: %q", r.Op, other, e.result)
 			}
 		}
-		equal(t, "the fleet", p.Resources("", 9), []state.Resource{{ID: id, Kind: "tender", At: state.PointAt(46, -121), InService: true}})
+		equal(t, "the fleet", p.Resources("", 9), []schema.Resource{{ID: id, Kind: "tender", At: geo.PointAt(46, -121), InService: true}})
 		equal(t, "its windows and its hold", []any{len(p.ServiceWindows(id)), p.Hold("ridge").Resources}, []any{1, []string{id}})
 
 		second := needing(id, Fallback{Resource: other}, Fallback{Kind: "tender", WithinM: 9000})
-		equal(t, "a second booking", p.write(t, "second", second).Outcome, state.Rejected)
+		equal(t, "a second booking", p.write(t, "second", second).Outcome, schema.Rejected)
 		clash := needing(other)
 		equal(t, "the reason", Explain(p, "third", &clash, p.write(t, "third", clash)), id+" is held by w4")
 	}
@@ -67,8 +69,8 @@ func TestKindsAndTagsMatchInAnySpellingButConditionsSeeThemAsStored(t *testing.T
 		{Fallback{Kind: "Water Tender", Tags: []string{"foam", "pump"}}, nil},
 		{Fallback{Kind: "WaterTender"}, nil},
 	} {
-		c.search.WithinM, c.search.Near = 9000, new(state.PointAt(44, -121))
-		var res state.Result
+		c.search.WithinM, c.search.Near = 9000, new(geo.PointAt(44, -121))
+		var res schema.Result
 		e, _ := p.decide(p.accept("book", needing("", c.search)))
 		must(t, res.Decode(e.result))
 		equal(t, fmt.Sprint(c.search.Kind, c.search.Tags, c.search.Where), resourcesOf(&res), c.want)
@@ -80,7 +82,7 @@ func withTwins(t *testing.T) *primary {
 	p := newPrimary()
 	for _, id := range []string{"Tender 7", "tender 7", "T-14"} {
 		w := p.accept("put."+strings.ReplaceAll(id, " ", ""), putAt(id, 44, -121))
-		put := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.PutResource, Resource: putAt(id, 44, -121).Resource}}}
+		put := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.PutResource, Resource: putAt(id, 44, -121).Resource}}}
 		p.commits++
 		entry{Write: w, result: put.Encode()}.applyTo(t, p.Tables, p.commits)
 	}
@@ -96,7 +98,7 @@ func TestStoredTwinsStayApartAndAThirdSpellingIsAmbiguous(t *testing.T) {
 	}
 	for i, r := range []Request{needing("TENDER 7"), needing("T-14", Fallback{Resource: "TENDER 7"}), putAt("TENDER 7", 44, -121)} {
 		res := p.write(t, fmt.Sprint("third", i), r)
-		if why := Explain(p, "", &r, res); res.Outcome != state.Rejected || res.Cause != state.CauseAmbiguous || !strings.Contains(why, `"Tender 7" "tender 7"`) {
+		if why := Explain(p, "", &r, res); res.Outcome != schema.Rejected || res.Cause != schema.CauseAmbiguous || !strings.Contains(why, `"Tender 7" "tender 7"`) {
 			t.Errorf("a %s is %v: %s", r.Op, res.Outcome, why)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -17,7 +18,7 @@ func Resendable(committed state.Reader, writes []*bayou.Write) (kept []*bayou.Wr
 	missing := func(id string) bool { return id != "" && !made[id] && !committed.Standing(id).Taken }
 	for _, w := range writes {
 		var r Request
-		if r.Decode(w.Body) != nil || IsUrgent(w) || r.By.Token == (state.Credential{}) && r.By.Rights == state.Admin || !missing(w.ID) {
+		if r.Decode(w.Body) != nil || IsUrgent(w) || r.By.Token == (schema.Credential{}) && r.By.Rights == schema.Admin || !missing(w.ID) {
 			continue
 		}
 		ids, named := []string{w.ID}, append(r.named(), r.IfVersion)
@@ -45,7 +46,7 @@ func Resendable(committed state.Reader, writes []*bayou.Write) (kept []*bayou.Wr
 // claimsOnShown returns the claims that are in the way of what the request or its steps were shown.
 func (r *Request) claimsOnShown(view state.Reader) (claims []state.Claim) {
 	for _, s := range r.Shown.Slots {
-		claims = append(claims, view.Claims(s.Resource, s.Window, state.SlotsMax)...)
+		claims = append(claims, view.Claims(s.Resource, s.Window, schema.SlotsMax)...)
 	}
 	for i := range r.Steps {
 		claims = append(claims, r.Steps[i].claimsOnShown(view)...)

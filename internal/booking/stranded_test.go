@@ -5,18 +5,19 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 func TestOnlyWritesThatNameNothingMissingAreResendable(t *testing.T) {
-	book := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
+	book := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}}}}
 	cancel := func(booking, version string) Request {
 		return Request{Op: Cancel, Booking: booking, IfVersion: version}
 	}
 	var writes []*bayou.Write
 	add := func(id string, r Request) {
 		if r.By.Rights == 0 {
-			r.By = state.Author{Name: "e41", Rights: state.Crew}
+			r.By = schema.Author{Name: "e41", Rights: schema.Crew}
 		}
 		writes = append(writes, &bayou.Write{ID: id, Body: r.Encode()})
 	}
@@ -28,7 +29,7 @@ func TestOnlyWritesThatNameNothingMissingAreResendable(t *testing.T) {
 	add("plan", Request{Op: Plan, Conditions: []string{""}, Steps: []Step{{Request: book}}})
 	add("of-its-step", cancel("plan.0", ""))
 	add("plan-of-a-lost-book", Request{Op: Plan, Conditions: []string{""}, Steps: []Step{{Request: cancel("lost", "")}}})
-	add("tokenless", Request{Op: Archive, Before: 1, By: state.Author{Name: "server", Rights: state.Admin}})
+	add("tokenless", Request{Op: Archive, Before: 1, By: schema.Author{Name: "server", Rights: schema.Admin}})
 
 	var ids []string
 	for _, w := range Resendable(state.New(), writes) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -44,7 +46,7 @@ func (p *primary) accept(id string, r Request) *bayou.Write {
 // asAccepted returns the body that a replica makes of a request. Here After stands for the writes of its session, which that replica has.
 func asAccepted(r Request) string {
 	for _, n := range r.After {
-		if r.Op.shows() && r.Op != Book && len(r.Replaces.Named) < state.AnswersMax {
+		if r.Op.shows() && r.Op != Book && len(r.Replaces.Named) < schema.AnswersMax {
 			r.Replaces.Named = append(r.Replaces.Named, positionOf(n))
 		}
 	}
@@ -64,13 +66,13 @@ func oldBody(sent, site string, after []bayou.Name) string {
 	return r.Encode()
 }
 
-func (p *primary) write(t testing.TB, id string, r Request) *state.Result {
+func (p *primary) write(t testing.TB, id string, r Request) *schema.Result {
 	e, _ := p.commit(t, p.accept(id, r))
 	return decoded(t, e.result)
 }
 
 func putAt(id string, lat, lon float64, tags ...string) Request {
-	return Request{Op: Put, By: dispatcher, Resource: state.Resource{ID: id, Kind: "tender", At: state.PointAt(lat, lon), Tags: tags, InService: true}}
+	return Request{Op: Put, By: dispatcher, Resource: schema.Resource{ID: id, Kind: "tender", At: geo.PointAt(lat, lon), Tags: tags, InService: true}}
 }
 
 func crowdHistory(t testing.TB, c *crowd, n int) (history []entry, p *primary) {
@@ -129,21 +131,21 @@ func TestCheckpointAgreesWithApply(t *testing.T) {
 }
 
 func applyAll(s *state.Tables, first uint64, entries []entry) (int, error) {
-	return s.ApplyAll(first, len(entries), func(i int) (_ state.Position, id, result string) {
+	return s.ApplyAll(first, len(entries), func(i int) (_ schema.Position, id, result string) {
 		e := entries[i]
-		return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.result
+		return schema.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.result
 	})
 }
 
 // unusual makes a result too long to be numbered, so that it is read from its text. It changes nothing else about it.
-var unusual = string(state.AppendAttribute(nil, 255, string(make([]byte, 4<<10))))
+var unusual = string(schema.AppendAttribute(nil, 255, string(make([]byte, 4<<10))))
 
 // sameRows compares all that a base would keep, which includes the notices and the order of edits.
 func sameRows(t *testing.T, got, want *state.Tables) {
 	t.Helper()
 	rows := func(s *state.Tables) (all []string) {
 		s = s.Detach()
-		archive := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.Archive, Before: 1}}}
+		archive := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.Archive, Before: 1}}}
 		must(t, s.Apply(s.Head()+1, 99, 1, "the-archive", archive.Encode()))
 		for _, row := range s.Condense() {
 			all = append(all, string(row))
@@ -208,12 +210,12 @@ func FuzzDecide(f *testing.F) {
 	f.Fuzz(func(t *testing.T, id, body, _ string) {
 		p := &primary{Tables: base.Fork(), commits: base.commits}
 		e, _ := p.decide(&bayou.Write{Name: next(p, 1), ID: id, Body: body})
-		equal(t, "the rules have failed", decoded(t, e.result).Cause == state.CauseFaulty, false)
+		equal(t, "the rules have failed", decoded(t, e.result).Cause == schema.CauseFaulty, false)
 		equal(t, "the result contradicts its own body", Contradicts(body, e.result), false)
 		o := p.Overlay()
 		o.Apply(1, e.Seq, id, e.result)
 		executed := o.Sum()
-		if o.Undo(0); state.OutcomeOf(e.result) != state.Conflict && decoded(t, e.result).Breach() == state.CauseNone { // only a commit has one
+		if o.Undo(0); schema.OutcomeOf(e.result) != schema.Conflict && decoded(t, e.result).Breach() == schema.CauseNone { // only a commit has one
 			again, _ := p.rules.Decide(o, e.Write)
 			equal(t, "result after undo", again, e.result)
 		}
@@ -242,7 +244,7 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		for _, r := range plain.Resources("", state.FleetMax) {
-			holds := plain.Claims(r.ID, state.Window{End: state.MinuteMax}, 1000)
+			holds := plain.Claims(r.ID, schema.Window{End: schema.MinuteMax}, 1000)
 			for i := 1; i < len(holds); i++ {
 				if holds[i-1].End > holds[i].Start {
 					t.Fatalf("holds overlap: %v and %v", holds[i-1], holds[i])
@@ -251,7 +253,7 @@ func FuzzApply(f *testing.F) {
 		}
 		res := decoded(t, result)
 		equal(t, "row", res.Encode(), result)
-		if long := base.Fork(); res.Attributes == "" && len(result+unusual) <= state.ResultMax {
+		if long := base.Fork(); res.Attributes == "" && len(result+unusual) <= schema.ResultMax {
 			must(t, long.Apply(1000, 9, 1, id, result+unusual))
 			sameState(t, c, plain, long)
 			sameRows(t, plain, long)

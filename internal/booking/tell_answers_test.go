@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -47,14 +48,14 @@ func TestWhichAnswersStayOpen(t *testing.T) {
 		"too many become one": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
 			var camps []*desk
-			for i := range 3 * state.AnswersMax {
+			for i := range 3 * schema.AnswersMax {
 				camps = append(camps, f.leave("camp"))
 				camps[i].send(fmt.Sprint("device", i, ":1"), wants("B60-120").of("a:1"), "booked B60-120")
 			}
 			for _, camp := range camps {
 				camp.returns("booked B60-120")
 			}
-			equal(f.T, "they are few", len(f.Notice("a:1", ana.Name).Answers) <= state.AnswersMax, true)
+			equal(f.T, "they are few", len(f.Notice("a:1", ana.Name).Answers) <= schema.AnswersMax, true)
 			f.tells(ana, "a:1 amended B60-120>B60-120 concurrent")
 		},
 	})
@@ -163,7 +164,7 @@ func TestAChangeNamesNoAuthorOnceItsOwnerHasEditedSince(t *testing.T) {
 	equal(t, "by", changesOf(f.Tables, ana)[0].By, dispatcher.Name)
 	f.do("a:2", wants("A60-180").of("a:1"), "booked A60-180")
 	equal(t, "by, after her amend", changesOf(f.Tables, ana)[0].By, "")
-	for i := range state.AnswersMax {
+	for i := range schema.AnswersMax {
 		f.late(fmt.Sprint("phone:", i), wants("Z60-120").of("a:1").with(asPending))
 	}
 	equal(t, "by, once her answers have become one", changesOf(f.Tables, ana)[0].By, "")
@@ -185,8 +186,8 @@ func TestAnAcknowledgedLossStandsThoughItsMarkLeavesNoAnswer(t *testing.T) {
 			far, north := lose(f), f.leave("north")
 			north.send("tablet:1", seenAt(north, ana), "applied")
 			f.late("phone:1", wants("A60-120").of("a:1").with(func(r *Request) {
-				r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
-				r.Replaces.Named = []state.Position{positionOf(north.waiting[0].Name)}
+				r.Shown = Shown{Known: true, Slots: []schema.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+				r.Replaces.Named = []schema.Position{positionOf(north.waiting[0].Name)}
 			}))
 			north.returns("applied")
 			far.returns("duplicate", "rejected unknown_booking")
@@ -194,7 +195,7 @@ func TestAnAcknowledgedLossStandsThoughItsMarkLeavesNoAnswer(t *testing.T) {
 		"it is one answer too many": func(f *fire) {
 			far, north := lose(f), f.leave("north")
 			north.send("tablet:1", seenAt(north, ana), "applied")
-			for i := 0; i <= state.AnswersMax || len(f.Notice("a:1", ana.Name).Answers) < state.AnswersMax; i++ {
+			for i := 0; i <= schema.AnswersMax || len(f.Notice("a:1", ana.Name).Answers) < schema.AnswersMax; i++ {
 				f.late(fmt.Sprint("phone:", i), wants("A60-120").of("a:1").with(asPending))
 			}
 			north.returns("applied")
@@ -229,7 +230,7 @@ func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
 	for i, d := range desks {
 		d.returns(fmt.Sprint("booked A60-", 130+i))
 		for _, c := range f.Changes(state.Filter{Window: allTime}, 0, state.Cursor{}, 10).Changes {
-			equal(t, "the change of "+c.Owner+" has a cause", c.Cause != state.CauseNone, true)
+			equal(t, "the change of "+c.Owner+" has a cause", c.Cause != schema.CauseNone, true)
 		}
 	}
 }
@@ -237,11 +238,11 @@ func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
 func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
 	f := newFire(t)
 	f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
-	colleague := state.Author{Name: "dee", Rights: state.Dispatcher}
+	colleague := schema.Author{Name: "dee", Rights: schema.Dispatcher}
 	f.do("c:1", wants("A60-120").of("d:1").from(colleague).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
 	f.do("d:2", wants("A2000-2060").of("d:1").from(dispatcher), "booked A2000-2060")
-	count := func(from state.Minute) int {
-		return len(f.Changes(state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes)
+	count := func(from schema.Minute) int {
+		return len(f.Changes(state.Filter{Labels: schema.Labels{Owner: dispatcher.Name}, Window: schema.Window{Start: from, End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes)
 	}
 	equal(t, "its changes, in all and after the time that it had", []int{count(0), count(1000)}, []int{1, 0})
 }
@@ -259,7 +260,7 @@ func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
 			d.pass(w)
 		}
 	}
-	for waiting := 1; waiting < state.AnswersMax-1; waiting++ {
+	for waiting := 1; waiting < schema.AnswersMax-1; waiting++ {
 		fireStories(t, map[string]func(f *fire){
 			fmt.Sprint("beside a repeated seen, ", waiting): func(f *fire) {
 				f.do("a:1", wants("A60-120"), "booked A60-120")
@@ -267,7 +268,7 @@ func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
 				seen := seenAt(f.leave("office"), ana)
 				f.do("a:2", seen, "applied")
 				camp := f.leave("camp")
-				camp.results["a:2"] = (&state.Result{Outcome: state.Applied, By: ana.Name}).Encode()
+				camp.results["a:2"] = (&schema.Result{Outcome: schema.Applied, By: ana.Name}).Encode()
 				pend(camp, waiting)
 				camp.send("a:2", seen, "applied")
 				camp.send("a:3", seenAt(camp, ana), "applied")
@@ -276,7 +277,7 @@ func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
 			},
 			fmt.Sprint("after more committed ones than have names, ", waiting): func(f *fire) {
 				f.do("a:1", wants("A60-120"), "booked A60-120")
-				for i := range 2 * state.AnswersMax {
+				for i := range 2 * schema.AnswersMax {
 					f.do(fmt.Sprint("d:", i+1), noting("a:1", fmt.Sprint("gate ", i)).from(dispatcher), "booked A60-120")
 				}
 				camp := f.leave("camp")

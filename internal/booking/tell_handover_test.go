@@ -4,19 +4,19 @@ import (
 	"fmt"
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func asPending(r *Request) { r.Shown.Pending = true }
 
-func seenAt(d *desk, who state.Author) Request {
+func seenAt(d *desk, who schema.Author) Request {
 	return Request{Op: Seen, By: who, Marks: []aMark{changesOf(d.view, who)[0].Mark}}
 }
 
 func TestAnEditThatCommitsAheadOfItsHandover(t *testing.T) {
-	chief := state.Author{Name: "chief", Rights: state.Dispatcher}
+	chief := schema.Author{Name: "chief", Rights: schema.Dispatcher}
 	// handOver has a dark camp give ben's booking to a name, which acknowledges that there.
-	handOver := func(f *fire, to state.Author) *desk {
+	handOver := func(f *fire, to schema.Author) *desk {
 		f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
 		camp := f.leave("camp")
 		camp.send("d:1", forCrew(to, wants("A60-120").of("b:1")), "booked A60-120")
@@ -56,7 +56,7 @@ func TestAnEditThatCommitsAheadOfItsHandover(t *testing.T) {
 			f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
 			f.do("d:2", forCrew(ben, Request{}.of("d:1")), "booked A60-120")
 			f.do("d:3", wants("B60-120").of("d:1").from(dispatcher), "booked B60-120")
-			for i := range 2 * state.AnswersMax {
+			for i := range 2 * schema.AnswersMax {
 				f.late(fmt.Sprint("c:", i), wants("C60-120").of("d:1").from(chief).with(asPending))
 			}
 			f.tells(dispatcher)

@@ -3,6 +3,7 @@ package booking
 import (
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -13,8 +14,8 @@ func TestAChangeNamesWhatWasLostThoughItsOwnerHadNotAcknowledgedThat(t *testing.
 	divert := func(booking, need string) Request {
 		return wants(need).from(dispatcher).with(func(r *Request) { r.Divert = []string{booking} })
 	}
-	isPast := func(f *fire, at state.Minute) bool {
-		return listOf(f.Tables, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: state.Window{End: state.MinuteMax}}, at)[0].Past
+	isPast := func(f *fire, at schema.Minute) bool {
+		return listOf(f.Tables, state.Filter{Labels: schema.Labels{Owner: ana.Name}, Window: schema.Window{End: schema.MinuteMax}}, at)[0].Past
 	}
 	fireStories(t, map[string]func(f *fire){
 		"a divert": func(f *fire) {

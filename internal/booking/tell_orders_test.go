@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -22,7 +23,7 @@ type saga struct {
 	words   int
 	client  string // what her ids begin with, if that is not "a:"
 
-	slots     []state.Slot
+	slots     []schema.Slot
 	pending   bool // she awaits a first result
 	cancelled bool // so an end is her own doing
 	read      *aMark
@@ -43,9 +44,9 @@ type word struct {
 
 func (g saga) with(id, story string, r Request, heard bool) saga {
 	if r.Op.IsEdit() && len(r.After) > 0 {
-		r.Lines = []state.Line{{ID: uint64(r.After[0].Stream), Epoch: uint64(len(r.After))}}
+		r.Lines = []schema.Line{{ID: uint64(r.After[0].Stream), Epoch: uint64(len(r.After))}}
 	} else if r.Op.IsEdit() {
-		r.Lines = []state.Line{{ID: uint64(10 + len(g.writes))}}
+		r.Lines = []schema.Line{{ID: uint64(10 + len(g.writes))}}
 	}
 	if r.Op.shows() && r.Op != Book {
 		r.Replaces.Through = 1 << 20 // every replica has what has committed
@@ -148,7 +149,7 @@ func (v *sagaView) check(g saga) {
 			return
 		}
 		b, _ := v.view.Booking("a:1")
-		differs := (g.pending || !state.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
+		differs := (g.pending || !schema.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
 		changes := anasChanges(v.view)
 		if len(changes) == 0 {
 			if differs {
@@ -175,7 +176,7 @@ func (v *sagaView) fail(what string) {
 	}
 }
 
-func tendersOf(slots []state.Slot) (tenders string) {
+func tendersOf(slots []schema.Slot) (tenders string) {
 	for _, s := range slots {
 		tenders += s.Resource
 	}
@@ -201,7 +202,7 @@ func edits(free string, twice bool) (words []word) {
 	for _, tender := range []string{free, "X"} {
 		add("amend-"+tender, asking("a:1", tender, tender), asking("a:1", tender, "pending"), asking("a:1", tender, "rejected"))
 	}
-	add("cancel-if", cancelling(state.Applied), cancelling(state.Rejected))
+	add("cancel-if", cancelling(schema.Applied), cancelling(schema.Rejected))
 	add("cancel", Request{Op: Cancel, By: ana, Booking: "a:1"})
 	return words
 }
@@ -273,7 +274,7 @@ func TestARetryAndASeenBothOutlastAnAmendThatCommitsLate(t *testing.T) {
 	move := asking("a:1", "B", "B")
 	move.By = dispatcher
 	readAfter := func(string) word {
-		return seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: move.Shown.Slots})
+		return seenOf(aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name), Slots: move.Shown.Slots})
 	}
 	s := newTelling(t)
 	s.write(t, "a:1", asking("", "A", "A"))
@@ -291,7 +292,7 @@ func (v *sagaView) readAfter(g saga, order ...int) word {
 		defer v.pop()
 	}
 	b, _ := v.view.Booking("a:1")
-	m := changes.MarkOf(&state.Change{Booking: "a:1", Labels: state.Labels{Owner: ana.Name}, Now: b.Slots, Answers: v.view.Notice("a:1", ana.Name).Answers, Head: v.view.Head()}, 0)
+	m := changes.MarkOf(&state.Change{Booking: "a:1", Labels: schema.Labels{Owner: ana.Name}, Now: b.Slots, Answers: v.view.Notice("a:1", ana.Name).Answers, Head: v.view.Head()}, 0)
 	m.Slots = slices.Clone(m.Slots)
 	return seenOf(m)
 }
@@ -358,7 +359,7 @@ func (v *sagaView) untoldAfter(g saga, order ...int) error {
 	for _, i := range order {
 		v.push(g.writes[i])
 	}
-	if b, _ := v.view.Booking("a:1"); len(anasChanges(v.view)) == 0 && !state.SameSlots(b.Slots, g.slots) {
+	if b, _ := v.view.Booking("a:1"); len(anasChanges(v.view)) == 0 && !schema.SameSlots(b.Slots, g.slots) {
 		return fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", tendersOf(g.slots), tendersOf(b.Slots))
 	}
 	return nil
@@ -385,7 +386,7 @@ func TestAMarkThatIsSentAgainHidesNoLaterOne(t *testing.T) {
 // Ana's cancel has two copies. The second commits after her amend, and after a seen of a mark from before that amend.
 func TestAnOldMarkHidesNoAmendAfterALateCopy(t *testing.T) {
 	v, g := onAnasBooking(t)
-	g = g.say(word{"cancel-if", []Request{cancelling(state.Applied), cancelling(state.Rejected)}})
+	g = g.say(word{"cancel-if", []Request{cancelling(schema.Applied), cancelling(schema.Rejected)}})
 	old := v.readAfter(g, 1, 0)
 	g = g.say(old).say(amendAnswered("B", "B")).say(old)
 	must(t, v.untoldAfter(g, 1, 4, 3, 0, 2))
@@ -403,7 +404,7 @@ func TestAnEarlierSeenHidesNoLaterOneAfterALateCopy(t *testing.T) {
 // Ana's ids have no counters. She acknowledges that her booking is gone, and is then answered at another replica that she has B.
 func TestAnEarlierSeenHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)
-	g = g.say(word{"cancel-if", []Request{cancelling(state.Applied)}}).say(amendAnswered("X", "pending"))
+	g = g.say(word{"cancel-if", []Request{cancelling(schema.Applied)}}).say(amendAnswered("X", "pending"))
 	g.writes[0].ID, g.writes[1].ID = "first", "second"
 	g = v.see(g, 0, 1).with("d:1", "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false).say(amendAnswered("B", "B"))
 	g.writes[2].ID, g.writes[4].ID = "third", "fourth"
@@ -426,7 +427,7 @@ func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
 		},
 		"a failed cancel follows the seen of an amend with two answers": func(v *sagaView, g saga) saga {
 			g = v.see(g.dispatched("d:1", "B").say(amendAnswered("B", "pending", "B")), 1, 2, 0)
-			return g.say(word{"cancel-if", []Request{cancelling(state.Applied)}})
+			return g.say(word{"cancel-if", []Request{cancelling(schema.Applied)}})
 		},
 		"the lost copies of two seens pass later ones": func(v *sagaView, g saga) saga {
 			twice := func(w word) word { return word{w.name, slices.Repeat(w.copies, 2)} }
@@ -436,9 +437,9 @@ func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
 			return v.see(g, 1, 0, 2, 4)
 		},
 		"a mark shows a cancel that the log rejects, as it was answered": func(_ *sagaView, g saga) saga {
-			g = g.say(amendAnswered("X", "pending")).say(amendAnswered("B", "B")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+			g = g.say(amendAnswered("X", "pending")).say(amendAnswered("B", "B")).say(word{"cancel-if", []Request{cancelling(schema.Rejected)}})
 			g.stale = false
-			return g.say(seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}))
+			return g.say(seenOf(aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name)}))
 		},
 		"two states are read before either is acknowledged": func(v *sagaView, g saga) saga {
 			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
@@ -474,7 +475,7 @@ func TestAnEarlierCancelUnderAnotherClientHidesNoAmendThatWasSetAside(t *testing
 	v, g := onAnasBooking(t)
 	g = g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}})
 	g.client = "b:"
-	v.check(g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}}))
+	v.check(g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(schema.Rejected)}}))
 }
 
 // Ana's program sends no session token. Her second amend was answered rejected, so it taught her nothing, and her mark that names the first is not old.
@@ -494,7 +495,7 @@ func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) 
 	first := v.readAfter(g, 1, 0)
 	g = g.say(first)
 	g.stale = false
-	g = g.say(seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: asking("", "C", "C").Shown.Slots}))
+	g = g.say(seenOf(aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name), Slots: asking("", "C", "C").Shown.Slots}))
 	g.stale = true
 	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
 }
@@ -502,7 +503,7 @@ func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) 
 // Ana's second cancel was answered rejected, and sets aside her amend, which gave the slots that she knew. Her mark from before that amend is sent again.
 func TestAMarkThatIsSentAgainHidesNoAmendThatWasSetAside(t *testing.T) {
 	v, g := onAnasBooking(t)
-	refused := word{"cancel-if", []Request{cancelling(state.Rejected)}}
+	refused := word{"cancel-if", []Request{cancelling(schema.Rejected)}}
 	g = g.say(refused)
 	old := v.readAfter(g, 0)
 	v.check(g.say(old).say(amendAnswered("A", "A")).say(refused).say(old))
@@ -526,7 +527,7 @@ func TestAnOldMarkHidesNoAmendThatWasSetAside(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.with("d:1", "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false)
 	old := v.readAfter(g, 0)
-	g = g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+	g = g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(schema.Rejected)}})
 	v.check(g.say(old))
 }
 
@@ -547,7 +548,7 @@ func TestAMarkCountsThatWasReadAfterALaterWriteThanTheLastAnswer(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("A", "A"))
 	g.session = nil
-	g = g.say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+	g = g.say(word{"cancel-if", []Request{cancelling(schema.Rejected)}})
 	mark := v.readAfter(g, 1)
 	g.session = nil
 	g = g.dispatched("d:1", "B").say(amendAnswered("A", "rejected"))

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -28,10 +29,10 @@ const robbedClient = "s:"
 // sessionless begins the ids of a crew that has neither counters nor a session, so that nothing orders its words. With a colon they have counters.
 const sessionless = "n"
 
-var stolenToken = state.Credential{ID: state.KeyID{7}}
+var stolenToken = schema.Credential{ID: schema.KeyID{7}}
 
 func revokeStolen(s telling) {
-	s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+	s.write(s, "r:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Token: stolenToken.ID}})
 }
 
 type primaryOf struct{ state.Reader }
@@ -163,7 +164,7 @@ func TestRandomStories(t *testing.T) {
 						}
 						return s
 					}
-					differs := (g.pending || !state.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
+					differs := (g.pending || !schema.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
 					if changes := anasChanges(v.view); len(changes) > 0 {
 						if !differs {
 							needless++

@@ -9,6 +9,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -18,7 +20,7 @@ type telling struct {
 	*primary
 }
 
-var theHour = state.Window{Start: 60, End: 120}
+var theHour = schema.Window{Start: 60, End: 120}
 
 func newTelling(t *testing.T) telling {
 	s := telling{t, newPrimary()}
@@ -39,14 +41,14 @@ func asking(booking, tenders, shown string) Request {
 		r.Needs[0].Else = append(r.Needs[0].Else, Fallback{Resource: string(other)})
 	}
 	if r.Shown = (Shown{Known: shown != "" && shown != "pending", Pending: shown == "pending"}); len(shown) == 1 {
-		r.Shown.Slots = []state.Slot{{Resource: shown, Window: theHour, Choice: strings.Index(tenders, shown)}}
+		r.Shown.Slots = []schema.Slot{{Resource: shown, Window: theHour, Choice: strings.Index(tenders, shown)}}
 	}
 	return r
 }
 
 // cancelling returns ana's cancel of a:1 as it was booked.
-func cancelling(shown state.Outcome) Request {
-	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Copy: Copy{Shown: Shown{Known: shown == state.Rejected}}}
+func cancelling(shown schema.Outcome) Request {
+	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Copy: Copy{Shown: Shown{Known: shown == schema.Rejected}}}
 }
 
 func (s telling) dispatch(id, booking, tender string) {
@@ -57,10 +59,10 @@ func (s telling) dispatch(id, booking, tender string) {
 
 // retry commits a copy of a write that the office has, and answers as the request says.
 func (s telling) retry(id string, r Request) {
-	answer := state.Result{Outcome: state.Rejected}
+	answer := schema.Result{Outcome: schema.Rejected}
 	if r.Shown.granted(r.Op) {
-		answer.Outcome = state.Applied
-		answer.Add(state.PutBooking).SetRow(&state.Row{ID: cmp.Or(r.Booking, id), Slots: r.Shown.Slots, Version: id}, id, ana.Name)
+		answer.Outcome = schema.Applied
+		answer.Add(schema.PutBooking).SetRow(&schema.Row{ID: cmp.Or(r.Booking, id), Slots: r.Shown.Slots, Version: id}, id, ana.Name)
 	}
 	if !r.Shown.Pending {
 		r.AnswerOf, _ = r.sameAnswer(s.Tables, id, &answer, nil)
@@ -69,7 +71,7 @@ func (s telling) retry(id string, r Request) {
 }
 
 // late commits the next write of a dark laptop, whose view has the book and nothing since.
-func (s telling) late(id string, r Request) *state.Result {
+func (s telling) late(id string, r Request) *schema.Result {
 	book, _ := s.Lookup(r.Booking)
 	r.Replaces.Through = book.Commit
 	return s.at(laptop, id, r)
@@ -83,7 +85,7 @@ type listed struct {
 	Mark aMark
 }
 
-func listOf(r state.Reader, f state.Filter, now state.Minute) (all []listed) {
+func listOf(r state.Reader, f state.Filter, now schema.Minute) (all []listed) {
 	for _, c := range r.Changes(f, now, state.Cursor{}, MarksMax).Changes {
 		mark := changes.MarkOf(&c, 0)
 		c.Answers, c.Head = nil, 0
@@ -93,7 +95,7 @@ func listOf(r state.Reader, f state.Filter, now state.Minute) (all []listed) {
 }
 
 func anasChanges(r state.Reader) []listed {
-	return listOf(r, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: theHour}, 0)
+	return listOf(r, state.Filter{Labels: schema.Labels{Owner: ana.Name}, Window: theHour}, 0)
 }
 
 // markAfter returns ana's mark in a tentative view with the laptop's next write.
@@ -115,7 +117,7 @@ func (s telling) expect(want string) {
 	var got []string
 	for _, c := range anasChanges(s.Tables) {
 		line := c.Kind.String() + " "
-		for _, slots := range [][]state.Slot{c.Was, {{Resource: ">"}}, c.Mark.Slots} {
+		for _, slots := range [][]schema.Slot{c.Was, {{Resource: ">"}}, c.Mark.Slots} {
 			for _, slot := range slots {
 				line += slot.Resource
 			}
@@ -266,7 +268,7 @@ func TestChanges(t *testing.T) {
 		},
 		"an amend that was shown a slot, after a cancel elsewhere": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.at(office, "a:3", cancelling(state.Applied), upTo(laptop, 1))
+			s.at(office, "a:3", cancelling(schema.Applied), upTo(laptop, 1))
 			s.late("a:2", asking("a:1", "B", "B"))
 			s.write(s, "tablet:1", asking("a:1", "B", "rejected"))
 			s.expect("")
@@ -292,7 +294,7 @@ func TestChanges(t *testing.T) {
 		},
 		"a cancel that was shown a rejection, and is applied": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "a:2", cancelling(schema.Rejected))
 			s.expect("cancelled A> undone")
 			s.see(anasChanges(s.Tables)[0].Mark)
 			s.expect("")
@@ -300,20 +302,20 @@ func TestChanges(t *testing.T) {
 		"the same, of a booking that was lost": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "a:2", cancelling(schema.Rejected))
 			s.expect("lost A> held")
 		},
 		"the same, ahead of its booking": func(s telling) {
-			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "a:2", cancelling(schema.Rejected))
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.expect("cancelled A> cancelled")
 		},
 		"a cancel that is rejected after all": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.write(s, "a:2", asking("a:1", "B", "B"))
-			s.write(s, "a:3", cancelling(state.Rejected))
+			s.write(s, "a:3", cancelling(schema.Rejected))
 			s.expect("")
-			s.write(s, "a:4", cancelling(state.Applied))
+			s.write(s, "a:4", cancelling(schema.Applied))
 			s.expect("gained >B changed")
 			s.late("earlier", asking("a:1", "C", "C"))
 			s.expect("gained >C changed")
@@ -322,26 +324,26 @@ func TestChanges(t *testing.T) {
 		},
 		"a cancel whose token is revoked": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
-			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "r:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Name: ana.Name, Before: 1 << 31}})
+			s.write(s, "a:2", cancelling(schema.Rejected))
 			s.expect("")
-			s.write(s, "a:3", cancelling(state.Applied))
+			s.write(s, "a:3", cancelling(schema.Applied))
 			s.expect("gained >A token_revoked")
 		},
 		"a retry of a cancel that was shown something else": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.write(s, "a:2", cancelling(state.Applied))
-			s.retry("a:2", cancelling(state.Applied))
+			s.write(s, "a:2", cancelling(schema.Applied))
+			s.retry("a:2", cancelling(schema.Applied))
 			s.expect("")
-			s.retry("a:2", cancelling(state.Rejected))
+			s.retry("a:2", cancelling(schema.Rejected))
 			s.expect("cancelled > retried")
 		},
 		"a retry of a cancel outdates a mark, though the owner was shown no slots before": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "pending"))
 			s.write(s, "a:2", asking("a:1", "B", "pending"))
 			old := anasChanges(s.Tables)[0].Mark
-			s.write(s, "a:3", cancelling(state.Rejected))
-			s.retry("a:3", cancelling(state.Applied))
+			s.write(s, "a:3", cancelling(schema.Rejected))
+			s.retry("a:3", cancelling(schema.Applied))
 			s.see(old)
 			s.expect("gained >B was_pending")
 			s.see(anasChanges(s.Tables)[0].Mark)
@@ -350,7 +352,7 @@ func TestChanges(t *testing.T) {
 		"a revoked token hides nothing": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.dispatch("d:1", "a:1", "B")
-			s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+			s.write(s, "r:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Name: ana.Name, Before: 1 << 31}})
 			s.write(s, "a:2", asking("a:1", "B", "B"))
 			s.write(s, "a:3", asking("", "C", "C"))
 			s.expect("amended A>B edited; lost C> token_revoked")
@@ -380,8 +382,8 @@ func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
 
 // The camp has the receipt of the owner's last word, and lacks the commit that had ended the booking.
 func TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView(t *testing.T) {
-	gone := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}
-	for name, word := range map[string]Request{"seen": {Op: Seen, By: ana, Marks: []aMark{gone}}, "cancel": cancelling(state.Applied)} {
+	gone := aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name)}
+	for name, word := range map[string]Request{"seen": {Op: Seen, By: ana, Marks: []aMark{gone}}, "cancel": cancelling(schema.Applied)} {
 		s, camp := newTelling(t), newTelling(t)
 		s.write(t, "a:1", asking("", "A", "pending"))
 		camp.write(t, "a:1", asking("", "A", "pending"))
@@ -415,7 +417,7 @@ func TestTheLargestSeenFitsInAResult(t *testing.T) {
 		r.By.Name = strings.Repeat("n", NameMax)
 		for len(r.Marks) == 0 || r.Validate() == nil {
 			id := fmt.Sprintf("%0*d", length, len(r.Marks))
-			r.Marks = append(r.Marks, aMark{Booking: id, Owner: state.NameHash(r.By.Name)})
+			r.Marks = append(r.Marks, aMark{Booking: id, Owner: schema.NameHash(r.By.Name)})
 		}
 		r.Marks = r.Marks[1:]
 		equal(t, "notices", len(s.write(t, "a:1", r).Effects), len(r.Marks))
@@ -427,7 +429,7 @@ func TestTheChangeOfARejectedBookSpansAllItsNeeds(t *testing.T) {
 	s := newTelling(t)
 	s.dispatch("d:1", "", "A")
 	book := asking("", "A", "pending")
-	book.Needs = slices.Insert(book.Needs, 0, Need{Resource: "B", Window: state.Window{Start: 1, End: 2}})
+	book.Needs = slices.Insert(book.Needs, 0, Need{Resource: "B", Window: schema.Window{Start: 1, End: 2}})
 	if s.write(s, "a:1", book); len(anasChanges(s.Tables)) != 1 {
 		t.Error("no change is listed for the hour of the second need")
 	}
@@ -448,10 +450,10 @@ func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) 
 		if c.seen {
 			s.see(anasChanges(s.Tables)[0].Mark)
 		}
-		earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
+		earlier, nextWeek := asking("a:1", "C", "C"), schema.Window{Start: 10080, End: 10140}
 		earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
 		s.late("a:2", earlier)
-		told := listOf(s.Tables, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0)
+		told := listOf(s.Tables, state.Filter{Labels: schema.Labels{Owner: ana.Name}, Window: nextWeek}, 0)
 		equal(t, fmt.Sprintf("with %+v, the changes in the hour that the earlier amend was shown", c), len(told), c.changes)
 		if len(told) > 0 {
 			s.see(told[0].Mark)
@@ -480,18 +482,18 @@ func TestAnOldMarkDoesNotEndTheChangeOfALaterAmend(t *testing.T) {
 	}
 }
 
-var nextWeek = state.Window{Start: 10_000, End: 10_060}
+var nextWeek = schema.Window{Start: 10_000, End: 10_060}
 
 // during moves a request, and what it was shown, to another time.
-func during(w state.Window, r Request) Request {
+func during(w schema.Window, r Request) Request {
 	if r.Needs[0].Window = w; len(r.Shown.Slots) > 0 {
 		r.Shown.Slots[0].Window = w
 	}
 	return r
 }
 
-func changesFrom(r state.Reader, from state.Minute) []listed {
-	return listOf(r, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, from)
+func changesFrom(r state.Reader, from schema.Minute) []listed {
+	return listOf(r, state.Filter{Labels: schema.Labels{Owner: ana.Name}, Window: schema.Window{Start: from, End: schema.MinuteMax}}, from)
 }
 
 // In each story ana may count on next week, while the booking and what the notice takes her to know lie today.
@@ -578,8 +580,8 @@ func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", book)
 			s.write(s, "a:2", next)
-			cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
-			equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[state.Lost], 1)
+			cedar := state.Filter{Labels: schema.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
+			equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[schema.Lost], 1)
 		})
 	}
 }
@@ -588,7 +590,7 @@ func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
 	for _, outages := range []int{2, 64} {
 		s := newTelling(t)
 		down := func(i int) {
-			s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
+			s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: theHour})
 		}
 		s.write(s, "a:1", asking("", "A", "A"))
 		for i := range outages {
@@ -605,7 +607,7 @@ func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
 }
 
 func outageOf(tender string) Request {
-	return Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: tender}, Window: theHour}
+	return Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: tender}, Window: theHour}
 }
 
 func TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce(t *testing.T) {
@@ -685,7 +687,7 @@ func TestManyTentativeOutagesAreAcknowledgedOnce(t *testing.T) {
 func TestAMarkThatIsSentAgainTakesNoAcknowledgementBack(t *testing.T) {
 	s := newTelling(t)
 	down := func(id string) {
-		s.write(s, id, Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "B"}, Window: theHour})
+		s.write(s, id, Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "B"}, Window: theHour})
 	}
 	var marks []aMark
 	seeAllAgain := func() {
@@ -709,8 +711,8 @@ func TestAMarkThatIsSentAgainTakesNoAcknowledgementBack(t *testing.T) {
 func TestAChangeWithoutSlotsSaysWhatWasAskedFor(t *testing.T) {
 	s := newTelling(t)
 	book := ofEngine41(asking("", "X", "pending"))
-	book.Needs = append(book.Needs, Need{Window: nextWeek, Else: []Fallback{{Kind: "dozer", Near: &state.Point{}}}})
-	expect := func(what string, want ...state.Slot) {
+	book.Needs = append(book.Needs, Need{Window: nextWeek, Else: []Fallback{{Kind: "dozer", Near: &geo.Point{}}}})
+	expect := func(what string, want ...schema.Slot) {
 		t.Helper()
 		for _, r := range []state.Reader{s.Tables, throughCheckpoint(t, s.Tables)} {
 			equal(t, what+": changes", len(anasChanges(r)), 1)
@@ -719,9 +721,9 @@ func TestAChangeWithoutSlotsSaysWhatWasAskedFor(t *testing.T) {
 		}
 	}
 	s.write(s, "a:1", book)
-	expect("the book", state.Slot{Resource: "X", Window: theHour}, state.Slot{Resource: "dozer", Window: nextWeek, Choice: 1})
+	expect("the book", schema.Slot{Resource: "X", Window: theHour}, schema.Slot{Resource: "dozer", Window: nextWeek, Choice: 1})
 	s.write(s, "a:2", during(nextWeek, asking("a:1", "B", "pending")))
-	expect("its amend", state.Slot{Resource: "B", Window: nextWeek})
+	expect("its amend", schema.Slot{Resource: "B", Window: nextWeek})
 	equal(t, "at a camp", anasChanges(s.forgetful(1000)), anasChanges(s.Tables))
 	s.write(s, "a:3", asking("a:1", "C", "C"))
 	expect("an amend that was shown a slot")
@@ -730,7 +732,7 @@ func TestAChangeWithoutSlotsSaysWhatWasAskedFor(t *testing.T) {
 func TestTheLargestRequestThatIsLostFitsInAResult(t *testing.T) {
 	s, book := newTelling(t), asking("", "X", "pending")
 	book.Crew, book.Incident = strings.Repeat("c", LabelMax), strings.Repeat("i", LabelMax)
-	book.Needs = slices.Repeat([]Need{{Resource: strings.Repeat("x", NameMax), Window: state.Window{Start: 60, End: state.MinuteMax}}}, NeedsMax)
+	book.Needs = slices.Repeat([]Need{{Resource: strings.Repeat("x", NameMax), Window: schema.Window{Start: 60, End: schema.MinuteMax}}}, NeedsMax)
 	s.write(s, "a:1", book)
 	laptop := s.forgetful(10)
 	book.Op, book.Booking, book.Crew, book.Incident = Amend, "a:1", "", ""
@@ -824,7 +826,7 @@ func TestASeenThatLosesItsIDStillMakesAChange(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "A"))
 	seen := Request{Op: Seen, By: ana, Marks: []aMark{s.markAfter("d:1", move)}}
 	s.dispatch("a:2", "", "C")
-	equal(t, "outcome", s.write(s, "a:2", seen).Outcome, state.Conflict)
+	equal(t, "outcome", s.write(s, "a:2", seen).Outcome, schema.Conflict)
 	s.expect("moved B>A undone")
 	s.see(anasChanges(s.Tables)[0].Mark)
 	s.expect("")
@@ -863,7 +865,7 @@ func TestAWordThatWasTurnedAwayIsNotTheLastForEver(t *testing.T) {
 		if op == Seen {
 			word = Request{Op: Seen, By: ana, Marks: []aMark{mark()}}
 		}
-		equal(t, "cause", s.write(s, "p.q:2", word).Cause, state.CauseForeignID)
+		equal(t, "cause", s.write(s, "p.q:2", word).Cause, schema.CauseForeignID)
 		old := mark()
 		s.see(old)
 		s.expect("")
@@ -910,7 +912,7 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 		},
 		"its second copy commits before a seen": func(s telling, id string) string {
 			amend := asking("a:1", "A", "A")
-			turnedAway := s.write(s, id, amend).Cause == state.CauseForeignID
+			turnedAway := s.write(s, id, amend).Cause == schema.CauseForeignID
 			s.dispatch("d:1", "a:1", "B")
 			mark := anasChanges(s.Tables)[0].Mark
 			if turnedAway {
@@ -947,7 +949,7 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 		s.write(s, "a:1", asking("", "A", "A"))
 		s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
 		read := anasChanges(s.Tables)[0].Mark
-		equal(t, "cause", s.write(s, "a:2", cancelling(state.Applied)).Cause, state.CauseChanged)
+		equal(t, "cause", s.write(s, "a:2", cancelling(schema.Applied)).Cause, schema.CauseChanged)
 		s.expect("cancelled A> edited")
 		s.see(read)
 		s.expect("cancelled A> edited")
@@ -958,9 +960,9 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 		s := newTelling(t)
 		s.dispatch("d:1", "", "A")
 		for i := range CancelsAheadMax {
-			s.write(s, fmt.Sprint("o", i, ":1"), Request{Op: Cancel, By: state.Author{Name: fmt.Sprint("other", i), Rights: ana.Rights}, Booking: "a:1"})
+			s.write(s, fmt.Sprint("o", i, ":1"), Request{Op: Cancel, By: schema.Author{Name: fmt.Sprint("other", i), Rights: ana.Rights}, Booking: "a:1"})
 		}
-		equal(t, "cause", s.write(s, "a:2", cancelling(state.Applied)).Cause, state.CauseCancelsAhead)
+		equal(t, "cause", s.write(s, "a:2", cancelling(schema.Applied)).Cause, schema.CauseCancelsAhead)
 		s.write(s, "a:1", asking("", "A", "A"))
 		equal(t, "changes", len(anasChanges(s.Tables)), 1)
 		s.see(anasChanges(s.Tables)[0].Mark)
@@ -971,10 +973,10 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
 	start := func(t *testing.T) (s telling, seen Request) {
 		s, stolen := newTelling(t), asking("a:1", "C", "C")
-		stolen.By.Token = state.Credential{ID: state.KeyID{7}}
+		stolen.By.Token = schema.Credential{ID: schema.KeyID{7}}
 		s.write(s, "a:1", asking("", "A", "A"))
 		s.dispatch("d:1", "", "B")
-		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.By.Token.ID}})
+		s.write(s, "r:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Token: stolen.By.Token.ID}})
 		s.write(s, "a:1000000", stolen)
 		s.expect("moved C>A token_revoked")
 		return s, Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
@@ -1034,7 +1036,7 @@ func TestAThiefsFenceKeepsNoChangeListedAndHidesNone(t *testing.T) {
 	for name, stolen := range map[string]Request{
 		"an amend":         asking("a:1", "C", "pending"),
 		"a rejected amend": asking("a:1", "X", "X"),
-		"a seen":           seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}).copies[0],
+		"a seen":           seenOf(aMark{Booking: "a:1", Owner: schema.NameHash(ana.Name)}).copies[0],
 	} {
 		for _, id := range []string{"a:1000000", "t:1"} {
 			t.Run(name+" as "+id, func(t *testing.T) {

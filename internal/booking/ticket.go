@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -70,7 +71,7 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	if r.Keep && r.Shown.Pending {
 		b[0] = ticketPending
 	}
-	b = state.AppendLines(append(b, ticketCheck(id, hash)...), r.Lines)
+	b = schema.AppendLines(append(b, ticketCheck(id, hash)...), r.Lines)
 	if first.Made, first.Accepted = 0, 0; r.DatesTicket && r.isTimed() {
 		first.Made = cmp.Or(r.Made, r.acceptedMinute())
 	}
@@ -84,7 +85,7 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 // replica of release 0.3.1 would take a ticket with that cause for a forgery, and refuse the retry.
 func (r *Request) fixForTicket() {
 	setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0)
-	setIf(&r.Shown.Cause, state.CauseHeld, r.Shown.Cause == state.CauseOverLimit)
+	setIf(&r.Shown.Cause, schema.CauseHeld, r.Shown.Cause == schema.CauseOverLimit)
 }
 
 // isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.
@@ -130,11 +131,11 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketCoveredPending || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
 		return false
 	}
-	in := state.ReadRow(string(ticket[1+ticketCheckBytes:]))
+	in := schema.ReadRow(string(ticket[1+ticketCheckBytes:]))
 	r.Lines = in.Lines(nil)
 	attributes := in.Attributes()
 	in.Require(r.HasLines(PastLevel) || len(r.Lines) == 0)
-	for fields := state.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
+	for fields := schema.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
 		tag, value := fields.Byte(), fields.Text()
 		in.Require(slices.Contains(ticketTags, tag) && len(value) <= planShownMax && r.readField(tag, value))
 	}
@@ -144,8 +145,8 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 // shownIsValid holds the times and names in a ticket to the limits of a request's own fields, since a client can alter them.
 // The decoder of bodies is laxer and must stay so, because logs have writes that were accepted without this check.
 func (r *Request) shownIsValid() bool {
-	return r.Shown.At <= state.MinuteMax &&
-		!slices.ContainsFunc(slices.Concat(r.Shown.Slots, r.Shown.Unsettled), func(s state.Slot) bool {
+	return r.Shown.At <= schema.MinuteMax &&
+		!slices.ContainsFunc(slices.Concat(r.Shown.Slots, r.Shown.Unsettled), func(s schema.Slot) bool {
 			return first(checkName("", s.Resource, NameMax), checkWindow(s.Window)) != nil
 		}) &&
 		!slices.ContainsFunc(r.Steps, func(s Step) bool { return !s.shownIsValid() })
@@ -166,7 +167,7 @@ func (r *Request) terms() string {
 
 func codeOf(secret, id string, request bayou.BodyHash, terms string) string {
 	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write(state.AppendText(state.AppendText(request[:], id), terms))
+	mac.Write(schema.AppendText(schema.AppendText(request[:], id), terms))
 	return string(mac.Sum(nil)[:codeBytes])
 }
 
@@ -194,7 +195,7 @@ func (r *Request) vouchingHold(t state.Reader, id string, hash bayou.BodyHash) (
 // redeem makes a loaded request one of the site that its code vouches for, if any. It reports whether that is another.
 func (r *Request) redeem(t state.Reader, w *bayou.Write) bool {
 	if r.IsOld() && r.Op.books() {
-		for in, left := state.ReadRow(attributeOf(w.Body, tagVouchers)), vouchersMax; in.Rest() != "" && left > 0; left-- {
+		for in, left := schema.ReadRow(attributeOf(w.Body, tagVouchers)), vouchersMax; in.Rest() != "" && left > 0; left-- {
 			r.useVoucher(t, w.ID, HashOf(w.Body), in.Text())
 		}
 	}
@@ -221,7 +222,7 @@ func (r *Request) useVoucher(t state.Reader, id string, hash bayou.BodyHash, vou
 	if sum := sha256.Sum256([]byte(id)); len(voucher) < tagBytes+codeBytes || voucher[:tagBytes] != string(sum[:tagBytes]) {
 		return false
 	}
-	retry, in := *r, state.ReadRow(voucher[tagBytes+codeBytes:])
+	retry, in := *r, schema.ReadRow(voucher[tagBytes+codeBytes:])
 	opened := in.Uint64()
 	if retry.Shown = (Shown{}); !retry.readShown(&in) || len(retry.Shown.Slots) == 0 {
 		return false

@@ -3,7 +3,7 @@ package booking
 import (
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func FuzzAMadeUpTicket(fz *testing.F) {
@@ -17,7 +17,7 @@ func FuzzAMadeUpTicket(fz *testing.F) {
 		f := newFire(t)
 		f.write(t, "a:1", wants("A60-200"))
 		f.write(t, "b:1", wants("A250-300").from(ben))
-		f.write(t, "h:1", Request{Op: PutHold, By: dispatcher, Copy: Copy{Secret: "0123456789abcdef"}, Hold: &state.HoldTerms{ID: "h", Site: "camp", Resources: []string{"C"}, Window: state.Window{Start: 1, End: 900}, Always: true}})
+		f.write(t, "h:1", Request{Op: PutHold, By: dispatcher, Copy: Copy{Secret: "0123456789abcdef"}, Hold: &schema.HoldTerms{ID: "h", Site: "camp", Resources: []string{"C"}, Window: schema.Window{Start: 1, End: 900}, Always: true}})
 		f.now = 100
 		return f
 	}
@@ -40,7 +40,7 @@ func FuzzAMadeUpTicket(fz *testing.F) {
 		equal(t, "left over", again.Attributes, "")
 		equal(t, "the body", again.Encode(), w.Body)
 		res := f.pass(w)
-		equal(t, "a fault", !r.Shown.Stands && (res.Cause == state.CauseFaulty || res.Cause == state.CauseMalformed), false)
+		equal(t, "a fault", !r.Shown.Stands && (res.Cause == schema.CauseFaulty || res.Cause == schema.CauseMalformed), false)
 		for _, s := range res.Slots() {
 			equal(t, "it has the hold's", s.Resource == "C" && d.site != "camp", false)
 		}

@@ -3,7 +3,7 @@ package booking
 import (
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // heldCamp returns a dark camp that has a hold on A.
@@ -63,7 +63,7 @@ func TestARetryWithATicketIsDecidedAsItsFirstCopy(t *testing.T) {
 		"it keeps its place in its line": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
 			inLine := func(need string, epoch uint64) Request {
-				return wants(need).of("a:1").with(func(r *Request) { r.Lines = []state.Line{{ID: 7, Epoch: epoch}} })
+				return wants(need).of("a:1").with(func(r *Request) { r.Lines = []schema.Line{{ID: 7, Epoch: epoch}} })
 			}
 			ticket := f.leave("camp").send("first", inLine("B60-120", 0), "booked B60-120")
 			f.do("second", inLine("C60-120", 1), "booked C60-120")
@@ -113,7 +113,7 @@ func FuzzTicket(f *testing.F) {
 	requests := []Request{wants("AB60-120", "C0-30"), wants("AB60-120").of("a:0"), releaseOf("a:0", 0), cancelOf("a:0"), moveTo("A", 44)}
 	for i := range requests {
 		f.Add(uint8(i), "\x00\x00")
-		f.Add(uint8(i), string(state.AppendAttribute([]byte{1, 7, 2}, tagShown, "\x00\x01\x00")))
+		f.Add(uint8(i), string(schema.AppendAttribute([]byte{1, 7, 2}, tagShown, "\x00\x01\x00")))
 	}
 	f.Fuzz(func(t *testing.T, which uint8, rest string) {
 		fire, r := newFire(t), requests[int(which)%len(requests)]
@@ -122,7 +122,7 @@ func FuzzTicket(f *testing.F) {
 			d := fire.leave("camp")
 			d.answer("a:1", r)
 			cause := fire.pass(d.waiting[0]).Cause
-			equal(t, "the body is unsound", cause == state.CauseMalformed || cause == state.CauseFaulty, false)
+			equal(t, "the body is unsound", cause == schema.CauseMalformed || cause == schema.CauseFaulty, false)
 		}
 	})
 }

@@ -3,7 +3,7 @@ package booking
 import (
 	"testing"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func diverting(booking string, r Request) Request {
@@ -72,7 +72,7 @@ func TestTimeThatIsOverStaysWithTheUnitThatWorkedIt(t *testing.T) {
 		},
 		"a divert is not kept out by an outage that is over": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
-			f.do("down", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: state.Window{Start: 70, End: 80}}, "applied")
+			f.do("down", Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: schema.Window{Start: 70, End: 80}}, "applied")
 			f.now = 90
 			f.do("d:1", diverting("a:1", wants("A60-120")), "booked A90-120")
 		},

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -25,14 +26,14 @@ func (toldOp) check(r *Request) *FieldError {
 
 // decide gives each owner one more answer, which replaces none. So the change stays on the crew's own list. And if the booking
 // later comes to differ from what was told, that is a change, even if the booking is then as the crew had first been shown.
-func (toldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
-	res.Outcome = state.Applied
+func (toldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
+	res.Outcome = schema.Applied
 	recordMarks(r, w, req, res, false, func(m *changes.Mark) string { return r.Addressee(m.Booking, m.Owner) })
 	return workPerMark * len(req.Marks)
 }
 
-func addTelling(res *state.Result, m *changes.Mark) {
-	t := state.Telling{Owner: m.Owner, Slots: m.Slots, Through: m.Replaces.Through, Named: m.Replaces.Named, Outages: m.Outages}
-	e := res.Add(state.PutTelling)
+func addTelling(res *schema.Result, m *changes.Mark) {
+	t := schema.Telling{Owner: m.Owner, Slots: m.Slots, Through: m.Replaces.Through, Named: m.Replaces.Named, Outages: m.Outages}
+	e := res.Add(schema.PutTelling)
 	e.Of, e.Note = m.Booking, t.Row()
 }

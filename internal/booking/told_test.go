@@ -5,13 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // radioing returns a dispatcher's told of all that a view lists.
 func radioing(view state.Reader) Request {
 	r := Request{Op: Told, By: dispatcher}
-	for _, c := range listOf(view, state.Filter{Window: state.Window{End: state.MinuteMax}}, 0) {
+	for _, c := range listOf(view, state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0) {
 		r.Marks = append(r.Marks, c.Mark)
 	}
 	return r
@@ -20,7 +21,7 @@ func radioing(view state.Reader) Request {
 func notSeen(t *testing.T, view state.Reader, want ...string) {
 	t.Helper()
 	var got []string
-	list := view.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}, Untold: true, Joined: true}, 0, state.Cursor{}, 99)
+	list := view.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}, Untold: true, Joined: true}, 0, state.Cursor{}, 99)
 	counted := 0
 	for _, n := range list.Counts {
 		counted += n
@@ -60,7 +61,7 @@ func TestATold(t *testing.T) {
 		"nor a later outage or label": func(f *fire) {
 			moved(f)
 			f.do("hq:1", radioing(f.Tables), "applied")
-			f.do("hq:2", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "B"}, Window: theHour}, "applied")
+			f.do("hq:2", Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "B"}, Window: theHour}, "applied")
 			notSeen(f.T, f.Tables, "a:1")
 			f.do("hq:3", radioing(f.Tables), "applied")
 			notSeen(f.T, f.Tables)
@@ -106,7 +107,7 @@ func TestATold(t *testing.T) {
 			notSeen(f.T, f.Tables)
 		},
 		"has room for the most marks": func(f *fire) {
-			camp, crew := f.leave("camp"), state.Author{Name: strings.Repeat("c", 40), Token: ben.Token, Via: dispatcher.Via}
+			camp, crew := f.leave("camp"), schema.Author{Name: strings.Repeat("c", 40), Token: ben.Token, Via: dispatcher.Via}
 			for i := range ToldMax {
 				need := fmt.Sprintf("A%d-%d", 100+i, 101+i)
 				camp.send(fmt.Sprintf("vm.2csrvoq65j.by=%s:%d", crew.Name, i), wants(need).from(crew).at("Cedar Creek Complex"), "booked "+need)

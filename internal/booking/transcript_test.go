@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -66,7 +68,7 @@ type script struct {
 	stream  bayou.Stream
 	after   []bayou.Name
 	depth   int
-	by      state.Author
+	by      schema.Author
 }
 
 func (s *script) run(text string) string {
@@ -89,7 +91,7 @@ func (s *script) run(text string) string {
 func (s *script) command(verb, id string, args []string) string {
 	switch verb {
 	case "put":
-		r := state.Resource{ID: id, Kind: args[0], At: s.point(args[1]), InService: args[len(args)-1] != "out"}
+		r := schema.Resource{ID: id, Kind: args[0], At: s.point(args[1]), InService: args[len(args)-1] != "out"}
 		for _, arg := range args[2:] {
 			if tag, ok := strings.CutPrefix(arg, "tag="); ok {
 				r.Tags = append(r.Tags, tag)
@@ -107,15 +109,15 @@ func (s *script) command(verb, id string, args []string) string {
 		booking, version, _ := strings.Cut(args[0], "@")
 		return s.write(id, Request{Op: Cancel, Booking: booking, IfVersion: version})
 	case "revoke":
-		return s.write(id, Request{Op: Revoke, Revocation: map[string]state.Revocation{
+		return s.write(id, Request{Op: Revoke, Revocation: map[string]schema.Revocation{
 			"replica": {Replica: keyOf(args[1])}, "issuer": {Replica: keyOf(args[1]), Issued: true},
 			"token": {Token: keyOf(args[1])}, "name": {Name: args[1], Before: uint32(s.depth)},
 		}[args[0]]})
 	case "as":
 		args = append(args, "", "")
-		s.by = state.Author{
-			Name: id, Rights: map[string]state.Rights{"crew": state.Crew, "dispatcher": state.Dispatcher, "admin": state.Admin}[args[0]],
-			Token: state.Credential{ID: keyOf(id)}, Issued: uint32(s.depth), Via: state.Credential{ID: keyOf(args[1]), Issuer: keyOf(args[2])},
+		s.by = schema.Author{
+			Name: id, Rights: map[string]schema.Rights{"crew": schema.Crew, "dispatcher": schema.Dispatcher, "admin": schema.Admin}[args[0]],
+			Token: schema.Credential{ID: keyOf(id)}, Issued: uint32(s.depth), Via: schema.Credential{ID: keyOf(args[1]), Issuer: keyOf(args[2])},
 		}
 	case "at":
 		s.stream, s.after = bayou.Stream(s.number(id)), nil
@@ -137,7 +139,7 @@ func (s *script) command(verb, id string, args []string) string {
 	return ""
 }
 
-func keyOf(word string) (id state.KeyID) {
+func keyOf(word string) (id schema.KeyID) {
 	copy(id[:], word)
 	return id
 }
@@ -176,7 +178,7 @@ func (s *script) show(id string) string {
 	}
 }
 
-func formatSlots(slots []state.Slot) (text string) {
+func formatSlots(slots []schema.Slot) (text string) {
 	for _, s := range slots {
 		text += fmt.Sprintf(" [%s %d-%d choice %d]", s.Resource, s.Start, s.End, s.Choice)
 	}
@@ -188,7 +190,7 @@ func (s *script) needs(args []string) (needs []Need) {
 		parts := strings.Split(text, " else ")
 		resource, window, _ := strings.Cut(parts[0], " ")
 		start, end, _ := strings.Cut(window, "-")
-		n := Need{Resource: strings.TrimPrefix(resource, "-"), Window: state.Window{Start: state.Minute(s.number(start)), End: state.Minute(s.number(end))}}
+		n := Need{Resource: strings.TrimPrefix(resource, "-"), Window: schema.Window{Start: schema.Minute(s.number(start)), End: schema.Minute(s.number(end))}}
 		for _, part := range parts[1:] {
 			n.Else = append(n.Else, s.fallback(part))
 		}
@@ -220,9 +222,9 @@ func (s *script) fallback(text string) (f Fallback) {
 	return f
 }
 
-func (s *script) point(text string) state.Point {
+func (s *script) point(text string) geo.Point {
 	lat, lon, _ := strings.Cut(text, ",")
-	return state.PointAt(s.number(lat), s.number(lon))
+	return geo.PointAt(s.number(lat), s.number(lon))
 }
 
 func (s *script) number(text string) float64 {

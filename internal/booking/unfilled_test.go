@@ -8,19 +8,21 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
 func (r Request) numbered(request string) Request { r.Number, r.Incident = request, "Cedar"; return r }
 
-func (r Request) byDispatchFor(owner state.Author) Request {
+func (r Request) byDispatchFor(owner schema.Author) Request {
 	r.By, r.For = dispatcher, owner.Name
 	return r
 }
 
-func ending(id string, by state.Author) Request { return Request{Op: Cancel, Booking: id, By: by} }
+func ending(id string, by schema.Author) Request { return Request{Op: Cancel, Booking: id, By: by} }
 
-func unfilledIn(r state.Reader, f state.UnfilledFilter, now state.Minute, pageSize int) (list []string) {
+func unfilledIn(r state.Reader, f state.UnfilledFilter, now schema.Minute, pageSize int) (list []string) {
 	for after := new(state.Cursor); after != nil; {
 		var page []state.Unfilled
 		page, after = r.Unfilled(f, now, *after, pageSize)
@@ -37,11 +39,11 @@ func (f *fire) unfilled(want ...string) {
 }
 
 // forget archives the time before a minute, and goes on from the base.
-func (f *fire) forget(before state.Minute) { f.Tables = f.baseAt(before) }
+func (f *fire) forget(before schema.Minute) { f.Tables = f.baseAt(before) }
 
 // baseAt archives the time before a minute, and returns the base.
-func (f *fire) baseAt(before state.Minute) *state.Tables {
-	f.do(fmt.Sprint("archive:", before), Request{Op: Archive, Before: before, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+func (f *fire) baseAt(before schema.Minute) *state.Tables {
+	f.do(fmt.Sprint("archive:", before), Request{Op: Archive, Before: before, By: schema.Author{Name: "root", Rights: schema.Admin}}, "applied")
 	var rows []string
 	for _, row := range f.Detach().Condense() {
 		rows = append(rows, string(row))
@@ -157,7 +159,7 @@ func TestTheIndexOfWantsChangesNoList(t *testing.T) {
 		r := wants(fmt.Sprintf("%s%d-%d", unit, start, start+50))
 		r.Incident, r.Number, r.Pressing = oneOf(rng, "", "Cedar", "cedar"), oneOf(rng, "", "", earlier, fmt.Sprint("E-", rng.IntN(99))), rng.IntN(9) == 0
 		if rng.IntN(60) == 0 {
-			r = Request{Op: Put, By: dispatcher, Resource: state.Resource{ID: unit, Kind: oneOf(rng, "tender", "Dozer"), InService: true}}
+			r = Request{Op: Put, By: dispatcher, Resource: schema.Resource{ID: unit, Kind: oneOf(rng, "tender", "Dozer"), InService: true}}
 		} else if r.By = oneOf(rng, ana, ben); rng.IntN(4) == 0 {
 			r = ending(earlier, r.By)
 		}
@@ -165,11 +167,11 @@ func TestTheIndexOfWantsChangesNoList(t *testing.T) {
 		if plain.Apply(uint64(e.Stream), e.Seq, e.ID, e.result); i%97 != 0 {
 			continue
 		}
-		now, all := state.Minute(rng.IntN(300)), unfilledIn(plain, state.UnfilledFilter{}, 0, 1<<20)
-		for _, f := range []state.UnfilledFilter{{}, {Kind: "dozer"}, {Labels: state.Labels{Owner: "ben"}}, {Labels: state.Labels{Incident: "CEDAR"}, Kind: "tender"}} {
+		now, all := schema.Minute(rng.IntN(300)), unfilledIn(plain, state.UnfilledFilter{}, 0, 1<<20)
+		for _, f := range []state.UnfilledFilter{{}, {Kind: "dozer"}, {Labels: schema.Labels{Owner: "ben"}}, {Labels: schema.Labels{Incident: "CEDAR"}, Kind: "tender"}} {
 			equal(t, fmt.Sprint(f), unfilledIn(indexed.Tables, f, now, 1+rng.IntN(300)), unfilledIn(plain, f, now, 1<<20))
 		}
-		equal(t, "others in ben's list", slices.ContainsFunc(unfilledIn(plain, state.UnfilledFilter{Labels: state.Labels{Owner: "ben"}}, 0, 99), func(s string) bool { return strings.Contains(s, "ana") }), false)
+		equal(t, "others in ben's list", slices.ContainsFunc(unfilledIn(plain, state.UnfilledFilter{Labels: schema.Labels{Owner: "ben"}}, 0, 99), func(s string) bool { return strings.Contains(s, "ana") }), false)
 		if fork != nil {
 			equal(t, "an older fork's list", unfilledIn(fork, state.UnfilledFilter{}, 0, 500), forked)
 		}
@@ -181,7 +183,7 @@ func TestTheIndexOfWantsChangesNoList(t *testing.T) {
 func TestALaterSightingStands(t *testing.T) {
 	f := newFire(t)
 	seen := func(minute uint32) Request {
-		return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: "A", At: state.Point{Lat: int32(minute)}}, Sighted: 60 * minute}
+		return Request{Op: Move, By: dispatcher, Resource: schema.Resource{ID: "A", At: geo.Point{Lat: int32(minute)}}, Sighted: 60 * minute}
 	}
 	camp := f.leave("camp")
 	f.now = 20
@@ -196,7 +198,7 @@ func TestALaterSightingStands(t *testing.T) {
 
 func TestOfOneClientsSightingsTheLatestStands(t *testing.T) {
 	seen := func(lat int32, minute uint32) Request {
-		return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: "A", At: state.Point{Lat: lat}}, Sighted: 60 * minute}
+		return Request{Op: Move, By: dispatcher, Resource: schema.Resource{ID: "A", At: geo.Point{Lat: lat}}, Sighted: 60 * minute}
 	}
 	for name, c := range map[string]struct {
 		first, second Request // as they were entered; the second commits first
@@ -281,7 +283,7 @@ func TestACrewsFewRequestsAreFoundAmongMany(t *testing.T) {
 		}
 		f.write(t, fmt.Sprint("a:", n), r)
 	}
-	equal(t, "ben's requests", len(unfilledIn(f.Tables, state.UnfilledFilter{Labels: state.Labels{Owner: "ben"}}, 0, 3)), 4)
+	equal(t, "ben's requests", len(unfilledIn(f.Tables, state.UnfilledFilter{Labels: schema.Labels{Owner: "ben"}}, 0, 3)), 4)
 }
 
 func TestABookOfAFilledRequestIsDecidedAgainWhenItsRivalEnds(t *testing.T) {

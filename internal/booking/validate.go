@@ -8,7 +8,8 @@ import (
 	"unicode/utf8"
 
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // Limits on a request. Those on text count bytes.
@@ -22,9 +23,9 @@ const (
 	WriteNoteMax = 4000
 	DivertMax    = 16
 	StepsMax     = 100 // of one fallback
-	NeedsMax     = state.NeedsMax
+	NeedsMax     = schema.NeedsMax
 	FallbacksMax = 16 // of one need
-	TagsMax      = state.TagsMax
+	TagsMax      = schema.TagsMax
 	TagMax       = 64
 	WhereMax     = 512
 	WithinMaxM   = 20_016_000    // half way round the Earth, for those who mean "anywhere"
@@ -206,11 +207,11 @@ func checkNeed(n *Need, atIncident bool) *FieldError {
 	return nil
 }
 
-func checkWindow(w state.Window) *FieldError {
+func checkWindow(w schema.Window) *FieldError {
 	switch {
 	case w.End <= w.Start:
 		return &FieldError{"end", "is not after start", "end the window at least a minute after it starts"}
-	case w.End > state.MinuteMax:
+	case w.End > schema.MinuteMax:
 		return &FieldError{"end", "is after the year 9999", "give an earlier time"}
 	}
 	return nil
@@ -266,11 +267,11 @@ func checkSearch(f *Fallback, hasPlace bool) *FieldError {
 	return first(checkName("kind", f.Kind, NameMax), checkTags(f.Tags), checkText("where", f.Where, WhereMax))
 }
 
-func checkPoint(p state.Point) *FieldError {
-	if p.Lat < -90*state.Degree || p.Lat > 90*state.Degree {
+func checkPoint(p geo.Point) *FieldError {
+	if p.Lat < -90*geo.Degree || p.Lat > 90*geo.Degree {
 		return &FieldError{"lat", "is out of range", "give degrees from -90 to 90"}
 	}
-	if p.Lon < -180*state.Degree || p.Lon > 180*state.Degree {
+	if p.Lon < -180*geo.Degree || p.Lon > 180*geo.Degree {
 		return &FieldError{"lon", "is out of range", "give degrees from -180 to 180"}
 	}
 	return nil
@@ -330,13 +331,13 @@ func tooMany(field string, count, limit int) *FieldError {
 	return &FieldError{field, fmt.Sprintf("has %d items", count), fmt.Sprintf("give at most %d", limit)}
 }
 
-func checkRevocation(r *state.Revocation) *FieldError {
+func checkRevocation(r *schema.Revocation) *FieldError {
 	switch {
-	case r.Replica != state.KeyID{} && *r == state.Revocation{Replica: r.Replica, Issued: r.Issued}:
+	case r.Replica != schema.KeyID{} && *r == schema.Revocation{Replica: r.Replica, Issued: r.Issued}:
 		return nil
-	case r.Token != state.KeyID{} && *r == state.Revocation{Token: r.Token}:
+	case r.Token != schema.KeyID{} && *r == schema.Revocation{Token: r.Token}:
 		return nil
-	case r.Name == "" || *r != state.Revocation{Name: r.Name, Before: r.Before}:
+	case r.Name == "" || *r != schema.Revocation{Name: r.Name, Before: r.Before}:
 		return &FieldError{"", "must name one thing", "give replica (and perhaps issued), or token, or name with issued_before"}
 	case r.Before == 0:
 		return &FieldError{"issued_before", "is missing", "give the time now, to revoke the tokens so far"}

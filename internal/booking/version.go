@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -10,21 +11,21 @@ import (
 // becomes of the author's own edits: one that has found no slots, has been overtaken, or is still on its way.
 
 // changed reports whether a booking has changed since the version that a request names.
-func (rs *Rules) changed(r state.Reader, row *state.Row, req *Request) bool {
+func (rs *Rules) changed(r state.Reader, row *schema.Row, req *Request) bool {
 	if req.IfVersion == "" || req.IfVersion == row.Version {
 		return false
 	}
 	s := r.Standing(req.IfVersion)
 	if !s.Taken {
-		onItsWay := req.keepsPast && state.CountedBefore(req.IfVersion, req.orderID) && r.Forgot(req.IfVersion) == state.No
-		return !onItsWay || row.Version != row.ID && !state.CountedBefore(row.Version, req.IfVersion)
+		onItsWay := req.keepsPast && schema.CountedBefore(req.IfVersion, req.orderID) && r.Forgot(req.IfVersion) == state.No
+		return !onItsWay || row.Version != row.ID && !schema.CountedBefore(row.Version, req.IfVersion)
 	}
 	named, _ := r.Lookup(req.IfVersion)
 	version, _ := r.Lookup(row.Version)
 	part, _ := r.Row(req.IfVersion) // the row of a lost part has its booking's owner
 	rs.merge.revised = rs.merge.revised || s.Unfilled && part.ID != ""
 	failed := s.Unfilled && cmp.Or(part.By, s.Owner) == req.By.Name && version.Place() <= named.Place()
-	if rs.recalls(req) && (failed || state.CountedBefore(row.Version, req.IfVersion)) {
+	if rs.recalls(req) && (failed || schema.CountedBefore(row.Version, req.IfVersion)) {
 		return !rs.isUndisturbed(r, req, false)
 	}
 	return !failed
@@ -49,8 +50,8 @@ func (rs *Rules) isUndisturbed(r state.Reader, req *Request, overtaken bool) boo
 			}
 		case p.id == named, changed && !own:
 			return false
-		case !changed, state.CountedBefore(p.id, named), place(r, p.id) == place(r, named):
-		case !overtaken || left.Status == state.StatusActive && (p.req == nil || !req.precedes(p.req)):
+		case !changed, schema.CountedBefore(p.id, named), place(r, p.id) == place(r, named):
+		case !overtaken || left.Status == schema.StatusActive && (p.req == nil || !req.precedes(p.req)):
 			return false
 		}
 	}

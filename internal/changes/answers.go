@@ -20,18 +20,18 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Scope names the answers about one booking that some view had.
 type Scope struct {
-	Through uint64           // all that were recorded up to this commit
-	Named   []state.Position // and these
+	Through uint64            // all that were recorded up to this commit
+	Named   []schema.Position // and these
 }
 
 // ScopeOf returns the scope of some open answers, in a view whose log ends at head. It leaves out those of one stream.
 // Its Through is the lowest that will do, so that it stays the same while the answers do.
-func ScopeOf(open []state.Answer, head, exceptStream uint64) (s Scope) {
+func ScopeOf(open []schema.Answer, head, exceptStream uint64) (s Scope) {
 	for i := range open {
 		switch a := &open[i]; {
 		case a.Stream == exceptStream && exceptStream != 0:
@@ -45,13 +45,13 @@ func ScopeOf(open []state.Answer, head, exceptStream uint64) (s Scope) {
 }
 
 // Has reports whether an answer is in the scope.
-func (s *Scope) Has(a *state.Answer) bool {
+func (s *Scope) Has(a *schema.Answer) bool {
 	return a.Commit != 0 && a.Commit <= s.Through || slices.Contains(s.Named, a.Position)
 }
 
 // Add names one more answer, if there is room.
-func (s *Scope) Add(name state.Position) {
-	if len(s.Named) < state.AnswersMax && !slices.Contains(s.Named, name) {
+func (s *Scope) Add(name schema.Position) {
+	if len(s.Named) < schema.AnswersMax && !slices.Contains(s.Named, name) {
 		s.Named = append(s.Named, name)
 	}
 }
@@ -61,17 +61,17 @@ func (s *Scope) IsZero() bool { return s.Through == 0 && len(s.Named) == 0 }
 
 // Append appends the row of s.
 func (s *Scope) Append(b []byte) []byte {
-	return state.AppendPositions(binary.AppendUvarint(b, s.Through), s.Named)
+	return schema.AppendPositions(binary.AppendUvarint(b, s.Through), s.Named)
 }
 
 // ReadScope reads what Scope.Append wrote.
-func ReadScope(in *state.RowReader) Scope {
-	return Scope{in.Uint64(), in.Positions(nil, state.AnswersMax)}
+func ReadScope(in *schema.RowReader) Scope {
+	return Scope{in.Uint64(), in.Positions(nil, schema.AnswersMax)}
 }
 
 // A Word is an answer as a write brings it.
 type Word struct {
-	state.Answer
+	schema.Answer
 	Replaces Scope
 	// ReplacesEarlier adds the answers that came before it in its stream. An edit's view has all of those, so they need no names.
 	ReplacesEarlier bool
@@ -86,16 +86,16 @@ type Word struct {
 }
 
 // IsOfLabels reports whether an answer stands for labels that its owner has not been shown.
-func IsOfLabels(a state.Answer) bool { return a.Says == state.SaysRelabelled }
+func IsOfLabels(a schema.Answer) bool { return a.Says == schema.SaysRelabelled }
 
-func (w *Word) replaces(a *state.Answer) bool {
+func (w *Word) replaces(a *schema.Answer) bool {
 	if w.SparesLabels && IsOfLabels(*a) || w.Aside && !a.Aside {
 		return false
 	}
 	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
 }
 
-func answersToBook(n *state.Notice) (count int) {
+func answersToBook(n *schema.Notice) (count int) {
 	for i := range n.Answers {
 		if n.Answers[i].OfBook {
 			count++
@@ -108,13 +108,13 @@ func answersToBook(n *state.Notice) (count int) {
 type Log interface{ Passed(stream uint64) uint64 }
 
 // Record adds a word to a notice, for the write at some position. That is the word's own, unless the write shares another copy's answer.
-func Record(n *state.Notice, w Word, at state.Position, log Log) {
-	toCome := func(p state.Position) bool { return p.Seq > log.Passed(p.Stream) }
+func Record(n *schema.Notice, w Word, at schema.Position, log Log) {
+	toCome := func(p schema.Position) bool { return p.Seq > log.Passed(p.Stream) }
 	w.ReplacesBook = w.ReplacesBook && answersToBook(n) == 1
-	n.Answers = slices.DeleteFunc(n.Answers, func(a state.Answer) bool {
+	n.Answers = slices.DeleteFunc(n.Answers, func(a schema.Answer) bool {
 		replaced := a.Position != w.Position && w.replaces(&a)
 		if replaced && w.Doubtful { // the crew may have heard that it failed
-			w.Until = max(w.Until, a.Until, state.EndOf(a.Slots))
+			w.Until = max(w.Until, a.Until, schema.EndOf(a.Slots))
 		}
 		return replaced
 	})
@@ -132,10 +132,10 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	if !slices.Contains(n.Awaited, w.Position) || len(n.Answers) == 0 || IsOfLabels(w.Answer) && w.Request != 0 {
 		w.Own = w.Position == at
 		n.Answers = append(n.Answers, w.Answer)
-	} else if last, end := &n.Answers[len(n.Answers)-1], state.EndOf(w.Slots); end > state.EndOf(last.Slots) {
+	} else if last, end := &n.Answers[len(n.Answers)-1], schema.EndOf(w.Slots); end > schema.EndOf(last.Slots) {
 		last.Until = max(last.Until, end) // the crew goes by it after all, if a thief has replaced it
 	}
-	n.Awaited = slices.DeleteFunc(n.Awaited, func(p state.Position) bool { return p == at || !toCome(p) })
+	n.Awaited = slices.DeleteFunc(n.Awaited, func(p schema.Position) bool { return p == at || !toCome(p) })
 	for _, p := range append(slices.Clip(w.Replaces.Named), w.Position) {
 		if p != at && toCome(p) && !slices.Contains(n.Awaited, p) {
 			n.Awaited = append(n.Awaited, p)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -15,7 +16,7 @@ type log map[uint64]uint64
 func (l log) Passed(stream uint64) uint64 { return l[stream] }
 
 func open(words []Word, order []int) (streams []uint64) {
-	var n state.Notice
+	var n schema.Notice
 	passed := log{}
 	for _, i := range order {
 		Record(&n, words[i], words[i].Position, passed)
@@ -29,9 +30,9 @@ func open(words []Word, order []int) (streams []uint64) {
 }
 
 func word(stream uint64, replaces ...uint64) Word {
-	w := Word{Answer: state.Answer{Position: state.Position{Stream: stream, Seq: 1}}}
+	w := Word{Answer: schema.Answer{Position: schema.Position{Stream: stream, Seq: 1}}}
 	for _, r := range replaces {
-		w.Replaces.Named = append(w.Replaces.Named, state.Position{Stream: r, Seq: 1})
+		w.Replaces.Named = append(w.Replaces.Named, schema.Position{Stream: r, Seq: 1})
 	}
 	return w
 }
@@ -41,7 +42,7 @@ func TestTheOrderOfCommitPlaysNoPart(t *testing.T) {
 	for range 2000 {
 		var words []Word
 		var want []uint64
-		for stream := range uint64(2 + rng.IntN(state.AnswersMax-1)) {
+		for stream := range uint64(2 + rng.IntN(schema.AnswersMax-1)) {
 			var replaces []uint64
 			for earlier := range stream {
 				if rng.IntN(3) == 0 {
@@ -73,8 +74,8 @@ func TestAMarkNamesAsManyOutagesAsFit(t *testing.T) {
 
 // Any row is refused, or is the one row of its mark.
 func FuzzMark(f *testing.F) {
-	slots := []state.Slot{{Resource: "A", Window: state.Window{Start: 60, End: 120}}}
-	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []state.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
+	slots := []schema.Slot{{Resource: "A", Window: schema.Window{Start: 60, End: 120}}}
+	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []schema.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
 	if read, ok := ReadMark(string(m.Append(nil))); !ok || !reflect.DeepEqual(read, m) {
 		f.Fatalf("%+v is read as %+v", m, read)
 	}
@@ -88,15 +89,15 @@ func FuzzMark(f *testing.F) {
 }
 
 func TestAnswersThatAreTooLargeKeepTheirNames(t *testing.T) {
-	slots := slices.Repeat([]state.Slot{{Resource: "OR-DEF Prineville Tender 14", Window: state.Window{Start: 60, End: 120}}}, state.SlotsMax)
-	var n state.Notice
+	slots := slices.Repeat([]schema.Slot{{Resource: "OR-DEF Prineville Tender 14", Window: schema.Window{Start: 60, End: 120}}}, schema.SlotsMax)
+	var n schema.Notice
 	var all []uint64
-	for stream := uint64(1); stream <= state.AnswersMax; stream++ {
+	for stream := uint64(1); stream <= schema.AnswersMax; stream++ {
 		w := word(stream)
 		w.Slots, all = slots, append(all, stream)
 		Record(&n, w, w.Position, log{})
 	}
-	if size := len(n.Append(nil)); size > 3<<10 || !n.Differs(state.StatusActive, slots) || !state.SameSlots(n.Was(nil), slots) {
+	if size := len(n.Append(nil)); size > 3<<10 || !n.Differs(schema.StatusActive, slots) || !schema.SameSlots(n.Was(nil), slots) {
 		t.Errorf("the notice has %d bytes: %+v", size, n)
 	}
 	mark := word(99, all...)

@@ -13,6 +13,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -59,7 +60,7 @@ func TestAnySpellingCountsForItsResource(t *testing.T) {
 
 func suggested(part int) func(*Tally, int) []string {
 	return func(t *Tally, fleet int) []string {
-		return Resources(t.Suggest(away, min(fleet/part, state.HoldResourcesMax)))
+		return Resources(t.Suggest(away, min(fleet/part, schema.HoldResourcesMax)))
 	}
 }
 
@@ -128,7 +129,7 @@ type store struct {
 	seq, commit uint64
 }
 
-func (s *store) accept(r state.Reader, e client.Entry, reach booking.Reach, p policy) (*bayou.Write, *state.Result) {
+func (s *store) accept(r state.Reader, e client.Entry, reach booking.Reach, p policy) (*bayou.Write, *schema.Result) {
 	e.By = &client.Author{Name: "desk", Rights: "dispatcher"}
 	request, err := api.RequestOf(e)
 	if err != nil {
@@ -147,8 +148,8 @@ func (s *store) accept(r state.Reader, e client.Entry, reach booking.Reach, p po
 	return w, s.apply(r, w, row)
 }
 
-func (s *store) apply(r state.Reader, w *bayou.Write, row string) *state.Result {
-	result := new(state.Result)
+func (s *store) apply(r state.Reader, w *bayou.Write, row string) *schema.Result {
+	result := new(schema.Result)
 	err := result.Decode(row)
 	if overlay, ok := r.(*state.Overlay); ok {
 		overlay.Apply(1, w.Seq, w.ID, row)
@@ -181,7 +182,7 @@ func (s *store) try(b *testing.B, traffic season, p policy, tally *Tally) {
 	var connectedRejected, changed, rejected, first, covered, broken share
 	for _, e := range traffic.missed {
 		if _, r := s.accept(s.tables, e, booking.InTouch, p); e.Write.Book != nil {
-			connectedRejected.add(r.Outcome == state.Rejected)
+			connectedRejected.add(r.Outcome == schema.Rejected)
 		}
 	}
 	for _, e := range traffic.backlog {
@@ -189,13 +190,13 @@ func (s *store) try(b *testing.B, traffic season, p policy, tally *Tally) {
 		row, _ := s.rules.Decide(s.tables, w)
 		final := s.apply(s.tables, w, row)
 		if e.Write.Book != nil || e.Write.Amend != nil {
-			changed.add(!state.SameSlots(shown.Slots(), final.Slots()))
+			changed.add(!schema.SameSlots(shown.Slots(), final.Slots()))
 			covered.add(shown.CoveredBy() != "")
-			broken.add(final.Breach() != state.CauseNone)
+			broken.add(final.Breach() != schema.CauseNone)
 		}
 		if e.Write.Book != nil {
-			rejected.add(final.Outcome == state.Rejected)
-			first.add(final.Outcome == state.Booked && final.Cause == state.CauseNone)
+			rejected.add(final.Outcome == schema.Rejected)
+			first.add(final.Outcome == schema.Booked && final.Cause == schema.CauseNone)
 		}
 	}
 	b.ReportMetric(0, "ns/op")

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"emberline/client"
-	"emberline/internal/state"
+	"emberline/internal/schema/geo"
 )
 
 // farKM is more than a unit travels between two reports, and less than a lost sign moves one in most of the world.
@@ -51,7 +51,7 @@ func IsUsualMove(from, to client.Point) bool {
 }
 
 func within(km uint32, a, b client.Point) bool {
-	return state.PointAt(a.Lat, a.Lon).IsWithin(1000*km, state.PointAt(b.Lat, b.Lon))
+	return geo.PointAt(a.Lat, a.Lon).IsWithin(1000*km, geo.PointAt(b.Lat, b.Lon))
 }
 
 // Doubt says why a position can hardly be meant, or returns nil.

@@ -11,7 +11,8 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/fold"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A Row is what a file says of one resource. A position list may well say nothing of
@@ -37,14 +38,14 @@ func (r Row) Over(known client.Resource) client.Resource {
 	attributes := map[string]string{}
 	maps.Copy(attributes, known.Attributes)
 	maps.Copy(attributes, r.Attributes)
-	r.Attributes = state.AttributesOf(attributes).Map()
+	r.Attributes = schema.AttributesOf(attributes).Map()
 	return r.Resource
 }
 
 // Same reports whether a replica would store two resources alike.
 func Same(a, b client.Resource) bool {
 	return a.ID == b.ID && a.Kind == b.Kind && a.InService == b.InService && slices.Equal(a.Tags, b.Tags) &&
-		state.PointAt(a.Lat, a.Lon) == state.PointAt(b.Lat, b.Lon) && state.AttributesOf(a.Attributes) == state.AttributesOf(b.Attributes)
+		geo.PointAt(a.Lat, a.Lon) == geo.PointAt(b.Lat, b.Lon) && schema.AttributesOf(a.Attributes) == schema.AttributesOf(b.Attributes)
 }
 
 // A reading gathers the resources of a file.
@@ -60,8 +61,8 @@ func (f *reading) add(line int, r Row) {
 		f.refuse(line, err)
 		return
 	}
-	request := booking.Request{Op: booking.Put, Describes: true, Resource: state.Resource{
-		ID: r.ID, Kind: r.Kind, At: state.PointAt(r.Lat, r.Lon), Tags: r.Tags, Attributes: state.AttributesOf(r.Attributes),
+	request := booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{
+		ID: r.ID, Kind: r.Kind, At: geo.PointAt(r.Lat, r.Lon), Tags: r.Tags, Attributes: schema.AttributesOf(r.Attributes),
 	}}
 	if fault, ok := errors.AsType[*booking.FieldError](request.Validate()); ok {
 		fault.Field = strings.TrimPrefix(fault.Field, booking.Put.String()+".")

@@ -11,7 +11,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/fold"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // These are the columns of an export that say what to book.
@@ -129,10 +129,10 @@ func (s *shiftReader) need(h header, cells []string) (n client.Need, err error) 
 
 // validate holds a shift to the rules that a replica will, so that none is refused part-way.
 func (s Shift) validate() error {
-	minute := func(t time.Time) state.Minute { return state.Minute(t.Unix() / 60) }
+	minute := func(t time.Time) schema.Minute { return schema.Minute(t.Unix() / 60) }
 	request := booking.Request{
 		Op: booking.Book, For: s.Owner, Crew: s.Crew, Incident: s.Incident, Note: s.Note,
-		Needs: []booking.Need{{Resource: s.Resource, Window: state.Window{Start: minute(s.Start), End: minute(s.End)}}},
+		Needs: []booking.Need{{Resource: s.Resource, Window: schema.Window{Start: minute(s.Start), End: minute(s.End)}}},
 	}
 	fault, ok := errors.AsType[*booking.FieldError](request.Validate())
 	if !ok {

@@ -7,6 +7,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -20,28 +22,28 @@ type office struct {
 func newOffice(t *testing.T) *office {
 	o := &office{Tables: state.New(), t: t}
 	for i, id := range []string{"A", "B", "C"} {
-		o.do("", booking.Request{Op: booking.Put, Resource: state.Resource{ID: id, Kind: "tender", InService: true, At: state.PointAt(44+float64(i)/10, -121)}})
+		o.do("", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: id, Kind: "tender", InService: true, At: geo.PointAt(44+float64(i)/10, -121)}})
 	}
 	for name, priority := range map[string]uint8{"High": 1, "Middle": 3, "Low": 5} {
-		o.do("", booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: state.PointAt(44, -121), Priority: priority}})
+		o.do("", booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: geo.PointAt(44, -121), Priority: priority}})
 	}
 	return o
 }
 
-func (o *office) do(id string, r booking.Request) state.Outcome {
+func (o *office) do(id string, r booking.Request) schema.Outcome {
 	n := o.Head() + 1
-	if r.By, r.Accepted = (state.Author{Name: "hq", Rights: state.Admin}), 60; id == "" {
+	if r.By, r.Accepted = (schema.Author{Name: "hq", Rights: schema.Admin}), 60; id == "" {
 		id = fmt.Sprint("w:", n)
 	}
 	result, _ := o.rules.Decide(o.Tables, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: n}, ID: id, Body: r.Encode()})
 	if err := o.Apply(n, 1, n, id, result); err != nil {
 		o.t.Fatal(err)
 	}
-	return state.OutcomeOf(result)
+	return schema.OutcomeOf(result)
 }
 
-func (o *office) book(id, incident, unit string, start, end state.Minute) {
-	o.do(id, booking.Request{Op: booking.Book, Incident: incident, Needs: []booking.Need{{Resource: unit, Window: state.Window{Start: start, End: end}}}})
+func (o *office) book(id, incident, unit string, start, end schema.Minute) {
+	o.do(id, booking.Request{Op: booking.Book, Incident: incident, Needs: []booking.Need{{Resource: unit, Window: schema.Window{Start: start, End: end}}}})
 }
 
 // expect checks the offers, and that the rules grant each of them and then each diversion as it was proposed.
@@ -62,7 +64,7 @@ func (o *office) expect(want ...string) {
 		for _, p := range offer.Parts {
 			line, book.Needs = line+" "+p.Unit, append(book.Needs, booking.Need{Resource: p.Unit, Window: p.Need.Window})
 		}
-		if got = append(got, line); len(book.Needs) > 0 && o.do("", book) != state.Booked {
+		if got = append(got, line); len(book.Needs) > 0 && o.do("", book) != schema.Booked {
 			o.t.Errorf("the rules refuse %s", line)
 		}
 	}
@@ -75,7 +77,7 @@ func TestNoOfferPassesADutyLimit(t *testing.T) {
 	o := newOffice(t)
 	o.do("", booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
 	o.book("a", "", "A", 900, 1000)
-	for i := range state.Minute(3) {
+	for i := range schema.Minute(3) {
 		o.book(fmt.Sprint("late-", i), "", "A", 1000+60*i, 1060+60*i)
 	}
 	o.expect("late-0 B", "late-1 C", "late-2")

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -69,7 +71,7 @@ func (s *Stock) diversionFor(needs []need, standing uint8, ended map[string]bool
 // nearestToDivert returns the unit whose most important booking in the way is the least important, and of those the nearest.
 func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *unit, bookings []string) {
 	var bestCost uint8
-	var least state.Distance
+	var least geo.Distance
 	for i, u := range q.pool.units {
 		distance := q.from.DistanceTo(u.position)
 		if _, closed := u.closed.clash(q.Window); closed || distance > q.reach || !q.suits[q.pool.glances[i].tags] {
@@ -89,7 +91,7 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 		inWay, load := []string(nil), slices.Clone(u.workload)
 		for _, c := range u.claims {
 			if c.Overlaps(q.Window) {
-				inWay, load = append(inWay, c.Booking), load.without(state.Window{Start: max(c.Start, q.now), End: c.End})
+				inWay, load = append(inWay, c.Booking), load.without(schema.Window{Start: max(c.Start, q.now), End: c.End})
 			}
 		}
 		if u.allows(load, q.Window) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {

@@ -19,12 +19,12 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // Terms say what may be offered.
 type Terms struct {
-	Now     state.Minute
+	Now     schema.Minute
 	WithinM uint32 // from where the crew asked; a request's own search may reach farther
 	Site    string // that would book, and so may use its own holds
 	CutOff  bool   // the site prefers what its holds cover, as the rules then do
@@ -33,10 +33,10 @@ type Terms struct {
 
 // An Offer is what one request could have.
 type Offer struct {
-	Parts  []Part         // in the order of the needs, and empty if the request can't be filled
-	Gaps   []state.Window // for which it would have nothing
-	Keeps  bool           // the unit that it wanted works most of some need, but not all
-	Divert *Diversion     // only without parts: what a dispatcher could do instead
+	Parts  []Part          // in the order of the needs, and empty if the request can't be filled
+	Gaps   []schema.Window // for which it would have nothing
+	Keeps  bool            // the unit that it wanted works most of some need, but not all
+	Divert *Diversion      // only without parts: what a dispatcher could do instead
 }
 
 // A Part is one unit for some time.
@@ -105,17 +105,17 @@ func (d *draft) keepTheRest(q *query, later int, leaveGaps bool) bool {
 	if q.own == nil {
 		return false
 	}
-	gaps, lost := q.own.busy.within(q.Window), state.Minute(0)
+	gaps, lost := q.own.busy.within(q.Window), schema.Minute(0)
 	for _, gap := range gaps {
 		lost += gap.End - gap.Start
 	}
 	if lost == 0 || lost > (q.End-q.Start)/gapShare {
 		return false
 	}
-	before, from, unfilled := len(d.Parts), q.Start, []state.Window(nil)
+	before, from, unfilled := len(d.Parts), q.Start, []schema.Window(nil)
 	kept := true
-	keepUntil := func(end state.Minute) {
-		if w := (state.Window{Start: from, End: end}); from < end {
+	keepUntil := func(end schema.Minute) {
+		if w := (schema.Window{Start: from, End: end}); from < end {
 			kept = kept && q.own.isFree(w) && d.give(q, q.own, w)
 		}
 	}
@@ -134,7 +134,7 @@ func (d *draft) keepTheRest(q *query, later int, leaveGaps bool) bool {
 }
 
 // give adds a part, unless there is no unit.
-func (d *draft) give(q *query, u *unit, w state.Window) bool {
+func (d *draft) give(q *query, u *unit, w schema.Window) bool {
 	if u == nil {
 		return false
 	}

@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A pool is the units of one kind, from south to north.
 type pool struct {
-	span         state.Window // of all needs for the kind
-	south, north int64        // the latitudes that those reach
+	span         schema.Window // of all needs for the kind
+	south, north int64         // the latitudes that those reach
 	units        []*unit
 	glances      []glance   // one for each unit
 	tagLists     [][]string // the different ones that the units have
@@ -23,7 +24,7 @@ type pool struct {
 // A glance is enough to pass over most units without reading their calendars.
 type glance struct {
 	// clash is the last entry of its calendar that stood in a need's way. Requests come by start, so it mostly stands in the next one's too.
-	clash state.Window
+	clash schema.Window
 	lat   int32
 	tags  int32 // in tagLists
 }
@@ -41,13 +42,13 @@ func (p *pool) arrange() {
 	}
 }
 
-func (p *pool) forgetClash(u *unit) { p.glances[u.index].clash = state.Window{} }
+func (p *pool) forgetClash(u *unit) { p.glances[u.index].clash = schema.Window{} }
 
 // degreeMinM is a little less than the length of a degree of latitude.
 const degreeMinM = 111_000
 
 // latitudesWithin returns how far north or south a place can be that is within so many metres, in the units of a state.Point.
-func latitudesWithin(metres uint32) int64 { return (int64(metres) + 1) * state.Degree / degreeMinM }
+func latitudesWithin(metres uint32) int64 { return (int64(metres) + 1) * geo.Degree / degreeMinM }
 
 func latitudesOf(search *booking.Fallback) (south, north int64) {
 	lat, reach := int64(search.Near.Lat), latitudesWithin(search.WithinM)
@@ -57,18 +58,18 @@ func latitudesOf(search *booking.Fallback) (south, north int64) {
 // A query finds units for one need.
 type query struct {
 	*need
-	from      state.Vector
-	reach     state.Distance
+	from      geo.Vector
+	reach     geo.Distance
 	fallback  booking.Fallback // that finds the same units
 	condition string           // the request's own
 	suits     []bool           // by the pool's tag lists
 	own       *unit            // the one that the need names, if that is still in service and within reach
 	heldFirst bool
-	now       state.Minute
+	now       schema.Minute
 }
 
 func (s *Stock) queryFor(n *need) *query {
-	q := &query{need: n, now: s.terms.Now, from: n.search.Near.Vector(), reach: state.Reach(n.search.WithinM), fallback: n.search, condition: n.search.Where}
+	q := &query{need: n, now: s.terms.Now, from: n.search.Near.Vector(), reach: geo.Reach(n.search.WithinM), fallback: n.search, condition: n.search.Where}
 	d := s.demandFor(n.search.Tags, q.condition != "")
 	q.suits, q.heldFirst = d.suitsIn(n.pool), s.terms.CutOff && n.pool.covered
 	q.fallback.Tags, q.fallback.Where = d.tags, cmp.Or(q.condition, d.where)
@@ -79,7 +80,7 @@ func (s *Stock) queryFor(n *need) *query {
 }
 
 // best returns the unit that the rules would give to a book of the need's own unit with the query's fallback, or nil.
-func (q *query) best(w state.Window) *unit {
+func (q *query) best(w schema.Window) *unit {
 	choose := func(onlyCovered bool) *unit {
 		if q.own != nil && q.own.isFree(w) && (!onlyCovered || q.own.isCovered(w)) {
 			return q.own
@@ -95,7 +96,7 @@ func (q *query) best(w state.Window) *unit {
 }
 
 // nearest goes north and then south from the need's latitude, as far as a unit could still beat the best so far.
-func (q *query) nearest(w state.Window, onlyCovered bool) (best *unit) {
+func (q *query) nearest(w schema.Window, onlyCovered bool) (best *unit) {
 	glances, lat := q.pool.glances, q.search.Near.Lat
 	middle := sort.Search(len(glances), func(i int) bool { return glances[i].lat >= lat })
 	least, band := q.reach, latitudesWithin(q.search.WithinM)

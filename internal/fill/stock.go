@@ -7,6 +7,8 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/fold"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -24,7 +26,7 @@ type Stock struct {
 
 // A need is what is still to come of one of a request's needs.
 type need struct {
-	state.Window
+	schema.Window
 	wanted string           // the unit that it names, if any
 	search booking.Fallback // for units like its first choice
 	pool   *pool            // nil if it names a unit that the fleet lacks
@@ -32,10 +34,10 @@ type need struct {
 
 // A unit is a resource that is in service.
 type unit struct {
-	state.Resource
-	position state.Vector
+	schema.Resource
+	position geo.Vector
 	busy     calendar
-	covered  []state.Window // by the site's own holds
+	covered  []schema.Window // by the site's own holds
 	limits   []*state.Limit
 	workload calendar // its bookings and offers, if it has limits
 	claims   []claim  // only if the stock is ranked
@@ -94,7 +96,7 @@ func (s *Stock) takeNeed(view state.Reader, asked booking.Need) need {
 		r, _, known := view.Resource(n.wanted)
 		if !known {
 			return n
-		} else if asked.Place != (state.Point{}) {
+		} else if asked.Place != (geo.Point{}) {
 			r.At = asked.Place
 		}
 		n.search = booking.Fallback{Kind: r.Kind, Tags: r.Tags, Near: &r.At}
@@ -113,7 +115,7 @@ func (s *Stock) takeNeed(view state.Reader, asked booking.Need) need {
 	return n
 }
 
-func (s *Stock) takeUnit(view state.Reader, r state.Resource) {
+func (s *Stock) takeUnit(view state.Reader, r schema.Resource) {
 	p := s.pools[fold.Key(r.Kind)]
 	if p == nil || int64(r.At.Lat) < p.south || int64(r.At.Lat) > p.north {
 		return
@@ -126,8 +128,8 @@ func (s *Stock) takeUnit(view state.Reader, r state.Resource) {
 		}
 	}
 	if len(u.limits) > 0 {
-		reach := state.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *state.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
-		u.workload = calendar(state.WorkloadOf(view.Booked(nil, r.ID, reach, "", nil), reach))
+		reach := schema.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *state.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
+		u.workload = calendar(schema.WorkloadOf(view.Booked(nil, r.ID, reach, "", nil), reach))
 	}
 	for _, w := range view.ServiceWindows(r.ID) {
 		u.busy.add(w.Window)
@@ -162,22 +164,22 @@ func (s *Stock) arrange() {
 	slices.Sort(s.tags)
 }
 
-func (u *unit) isFree(w state.Window) bool {
+func (u *unit) isFree(w schema.Window) bool {
 	_, clashes := u.busy.clash(w)
 	return !clashes && u.allows(u.workload, w)
 }
 
 // allows reports whether the unit's duty limits let it add a window to a workload that has no part of it.
-func (u *unit) allows(load calendar, w state.Window) bool {
+func (u *unit) allows(load calendar, w schema.Window) bool {
 	for _, l := range u.limits {
-		near := append(append(make([]state.Window, 0, 16), state.Workload(load).Around(w, l.Per)...), w)
-		if most, _ := state.WorkloadOf(near, state.Window{End: state.MinuteMax}).Peak(w, l.Per); most > l.Most {
+		near := append(append(make([]schema.Window, 0, 16), schema.Workload(load).Around(w, l.Per)...), w)
+		if most, _ := schema.WorkloadOf(near, schema.Window{End: schema.MinuteMax}).Peak(w, l.Per); most > l.Most {
 			return false
 		}
 	}
 	return true
 }
 
-func (u *unit) isCovered(w state.Window) bool {
-	return slices.ContainsFunc(u.covered, func(hold state.Window) bool { return hold.Contains(w) })
+func (u *unit) isCovered(w schema.Window) bool {
+	return slices.ContainsFunc(u.covered, func(hold schema.Window) bool { return hold.Contains(w) })
 }

@@ -12,7 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/replica"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Source is a replica's log and waiting writes.
@@ -39,10 +39,10 @@ const (
 // An Item is one write's effect on one booking.
 type Item struct {
 	What What
-	state.Row
-	Was   []state.Slot // what the booking held before, or what a refused book asked for
-	Write string       // the id of the write or the step
-	Cause state.Cause
+	schema.Row
+	Was   []schema.Slot // what the booking held before, or what a refused book asked for
+	Write string        // the id of the write or the step
+	Cause schema.Cause
 	By    string
 
 	Commit       bayou.CSN // zero while tentative
@@ -53,7 +53,7 @@ type Item struct {
 // A Query selects items. What is empty matches any.
 type Query struct {
 	Since uint32 // in seconds since 1970
-	state.Labels
+	schema.Labels
 	Resource string // as the fleet spells it
 }
 
@@ -82,7 +82,7 @@ type Page struct {
 
 // Read returns a page of about limit items after a commit.
 func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
-	p, page := reading{Query: q, rows: map[string]state.Row{}}, Page{Through: after}
+	p, page := reading{Query: q, rows: map[string]schema.Row{}}, Page{Through: after}
 	for ended := false; !ended && !page.More; {
 		records, err := source.Log(page.Through, chunk)
 		if err != nil {
@@ -134,7 +134,7 @@ func eachOnce(records []replica.Record) []replica.Record {
 // A reading gathers one page.
 type reading struct {
 	Query
-	rows       map[string]state.Row // as the writes so far have left them
+	rows       map[string]schema.Row // as the writes so far have left them
 	candidates []*candidate
 	sure       int          // how many of those are selected, whatever came before
 	lacking    []*candidate // those whose booking was last changed before the page
@@ -143,7 +143,7 @@ type reading struct {
 // A candidate is an item that the query selects, or may once it is known what its booking had before.
 type candidate struct {
 	Item
-	formerly state.Labels
+	formerly schema.Labels
 	earlier  []uint64 // the commits in which to look for that
 	unsure   bool     // that has not been found
 }
@@ -207,11 +207,11 @@ func (p *reading) lookBack(source Source) error {
 }
 
 func (q *Query) selects(c *candidate) bool {
-	onUnit := func(s state.Slot) bool { return fold.Same(s.Resource, q.Resource) }
+	onUnit := func(s schema.Slot) bool { return fold.Same(s.Resource, q.Resource) }
 	return (q.hasLabels(c.Labels) || q.hasLabels(c.formerly)) && (q.Resource == "" || slices.ContainsFunc(c.Slots, onUnit) || slices.ContainsFunc(c.Was, onUnit))
 }
 
-func (q *Query) hasLabels(l state.Labels) bool {
+func (q *Query) hasLabels(l schema.Labels) bool {
 	return (q.Owner == "" || q.Owner == l.Owner) && (q.Crew == "" || fold.Same(q.Crew, l.Crew)) && (q.Incident == "" || fold.Same(q.Incident, l.Incident))
 }
 
@@ -226,26 +226,26 @@ func itemsOf(r *replica.Record) (items []Item) {
 }
 
 func appendItems(items []Item, common Item, id, result string) []Item {
-	var res state.Result
+	var res schema.Result
 	if res.Decode(result) != nil {
 		return items
 	}
 	common.Write, common.Cause, common.By, common.Note = id, res.Cause, cmp.Or(res.By, common.By), res.Note()
 	for i := range res.Effects {
 		e, item := &res.Effects[i], common
-		if e.Kind == state.Step {
+		if e.Kind == schema.Step {
 			items = appendItems(items, common, e.Of, e.Note)
 		}
-		if e.Kind != state.PutBooking {
+		if e.Kind != schema.PutBooking {
 			continue
 		}
 		switch item.Row = e.Row(id, res.By); {
-		case item.ID == id && res.Outcome == state.Rejected:
+		case item.ID == id && res.Outcome == schema.Rejected:
 			item.What, item.Was = Refused, askedIn(&res)
-		case !e.Changed || item.Status > state.StatusDiverted:
-		case item.Status == state.StatusDiverted && item.ID != res.Booking():
-			item.What, item.Cause = Diverted, state.CauseNone
-		case item.Status == state.StatusCancelled:
+		case !e.Changed || item.Status > schema.StatusDiverted:
+		case item.Status == schema.StatusDiverted && item.ID != res.Booking():
+			item.What, item.Cause = Diverted, schema.CauseNone
+		case item.Status == schema.StatusCancelled:
 			item.What = Cancelled
 		case item.ID == id:
 			item.What = Booked
@@ -260,12 +260,12 @@ func appendItems(items []Item, common Item, id, result string) []Item {
 }
 
 // askedIn returns the first choices that a refusal has left unfilled.
-func askedIn(res *state.Result) []state.Slot {
+func askedIn(res *schema.Result) []schema.Slot {
 	for i := range res.Effects {
 		switch e := &res.Effects[i]; {
-		case e.Kind == state.PutWant:
+		case e.Kind == schema.PutWant:
 			return e.Want.Asked
-		case e.Kind == state.PutRequest && len(e.RequestRow.Asked) > 0:
+		case e.Kind == schema.PutRequest && len(e.RequestRow.Asked) > 0:
 			return e.RequestRow.Asked
 		}
 	}

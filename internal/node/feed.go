@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -92,7 +93,7 @@ type logReader struct {
 	history *store.History
 	blocks  []bayou.Block
 	decoded int // entries
-	result  state.Result
+	result  schema.Result
 }
 
 func (l *logReader) entry(c bayou.CSN) (bayou.Entry, error) {
@@ -110,10 +111,10 @@ func (l *logReader) entry(c bayou.CSN) (bayou.Entry, error) {
 }
 
 // results calls visit with an entry's result, or with that of each of its steps.
-func (l *logReader) results(e bayou.Entry, visit func(id string, r *state.Result)) error {
-	steps := state.StepsOf(e.Result)
+func (l *logReader) results(e bayou.Entry, visit func(id string, r *schema.Result)) error {
+	steps := schema.StepsOf(e.Result)
 	if steps == nil {
-		steps = []state.StepResult{{ID: e.ID, Result: e.Result}}
+		steps = []schema.StepResult{{ID: e.ID, Result: e.Result}}
 	}
 	for _, step := range steps {
 		if err := l.result.Decode(step.Result); err != nil {
@@ -129,7 +130,7 @@ func (l *logReader) edits(after, head bayou.CSN, limit int) (edits []edit, throu
 	for through = after; through < min(head, after+feedEntriesMax) && len(edits) < limit && err == nil; through++ {
 		var e bayou.Entry
 		if e, err = l.entry(through + 1); err == nil {
-			err = l.results(e, func(id string, r *state.Result) {
+			err = l.results(e, func(id string, r *schema.Result) {
 				for booking := range r.Changed {
 					edits = append(edits, edit{commit: through + 1, write: id, booking: cmp.Or(booking, id)})
 				}
@@ -151,7 +152,7 @@ func (l *logReader) note(c bayou.CSN, write string) (note string, err error) {
 	if err != nil {
 		return "", err
 	}
-	err = l.results(e, func(id string, r *state.Result) {
+	err = l.results(e, func(id string, r *schema.Result) {
 		if id == write {
 			note = r.Note()
 		}

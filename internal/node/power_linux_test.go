@@ -28,8 +28,8 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -630,8 +630,8 @@ func (r *powerRig) submit(home string, requests ...booking.Request) {
 func (r *powerRig) book(home string, count int) {
 	var books []booking.Request
 	for range count {
-		start := state.Minute(1 + time.Now().UnixMicro()%1_000_000)
-		need := booking.Need{Resource: "T-14", Window: state.Window{Start: start, End: start + 1}}
+		start := schema.Minute(1 + time.Now().UnixMicro()%1_000_000)
+		need := booking.Need{Resource: "T-14", Window: schema.Window{Start: start, End: start + 1}}
 		books = append(books, booking.Request{Op: booking.Book, Needs: []booking.Need{need}, Note: strings.Repeat("n", 500)})
 	}
 	if r.submit(home, books[0]); count > 1 {
@@ -698,7 +698,7 @@ func (r *powerRig) settle() {
 func (r *powerRig) useAll() {
 	for range 2 {
 		r.startAll()
-		r.submit("laptop", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})
+		r.submit("laptop", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "tender", InService: true}})
 		r.book("laptop", 8)
 		r.settle()
 		r.stopAll()

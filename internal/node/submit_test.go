@@ -14,6 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -62,10 +63,10 @@ func TestAWaitingWriteIsNotStoredAgainAfterStartingOver(t *testing.T) {
 	must(0, submit(t.Context(), voter, "e41:1"))
 	must(0, errors.Join(n.Read(t.Context(), &session.Session{Commit: 1}, replica.Tentative, func(state.Reader) {}), voter.Close()))
 
-	book := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
+	book := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}}}}
 	began := time.Now()
 	answer := startOverDuringAWait(t, authority, n, book, func() {})
-	if waited, copies := time.Since(began), n.Status().Tentative; copies != 1 || answer.Cause != state.CauseUnknownResource || waited < 5*time.Second {
+	if waited, copies := time.Since(began), n.Status().Tentative; copies != 1 || answer.Cause != schema.CauseUnknownResource || waited < 5*time.Second {
 		t.Errorf("after %v there are %d copies, and the answer is %+v", waited, copies, answer)
 	}
 }

@@ -22,7 +22,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Notary makes and checks the signatures and credentials of tentative writes. It is safe for concurrent use.
@@ -30,18 +30,18 @@ type Notary interface {
 	// Stream returns the stream that a nonce gives this replica.
 	Stream(nonce uint64) bayou.Stream
 	// Warrant returns the credentials by which its stream may hold writes of the token's bearer. Its own AuthorOf needs no token.
-	Warrant(own Own, bearer state.Author, token string) (*bayou.Credentials, error)
+	Warrant(own Own, bearer schema.Author, token string) (*bayou.Credentials, error)
 	// Transfer returns the same, given the sound credentials that Warrant or Transfer has made for another of its streams.
 	Transfer(own Own, from *bayou.Credentials) *bayou.Credentials
 	// Vouch returns the credentials by which this replica, a voter, signs for any stream.
-	Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Credentials
+	Vouch(s bayou.Stream, sources ...schema.KeyID) *bayou.Credentials
 	// Sign signs a chain.
 	Sign(chain bayou.Digest) bayou.Signature
 	// Examine checks credentials, and says what they show.
 	Examine(*bayou.Credentials) (Mandate, error)
 	// Vouchers returns the key in sound credentials and then their sources, if they are a voter's. That
 	// is cheap if they are not.
-	Vouchers(*bayou.Credentials) []state.KeyID
+	Vouchers(*bayou.Credentials) []schema.KeyID
 }
 
 // Own is a replica's stream, with the nonce that gives it.
@@ -52,10 +52,10 @@ type Own struct {
 
 // A Mandate is what sound credentials show: whose writes a key may sign.
 type Mandate struct {
-	Key     state.KeyID
-	Voter   bool          // the key is a voter's that vouches, and may sign for any author
-	Author  state.Author  // otherwise it is the origin's, and may sign for this one
-	Sources []state.KeyID // the voters on whose word a voter has the writes, the nearest first
+	Key     schema.KeyID
+	Voter   bool           // the key is a voter's that vouches, and may sign for any author
+	Author  schema.Author  // otherwise it is the origin's, and may sign for this one
+	Sources []schema.KeyID // the voters on whose word a voter has the writes, the nearest first
 	// Tokenless is set if the author is the replica itself, which may then write only as a keeper of holds.
 	Tokenless bool
 	Server    bool   // it is a camp's server
@@ -65,8 +65,8 @@ type Mandate struct {
 }
 
 // AuthorOf returns the author of what a replica writes in its own name. It has no token, so no revocation of a name is later.
-func AuthorOf(name string, key state.Credential) state.Author {
-	return state.Author{Name: name, Rights: state.Admin, Issued: math.MaxUint32, Via: key}
+func AuthorOf(name string, key schema.Credential) schema.Author {
+	return schema.Author{Name: name, Rights: schema.Admin, Issued: math.MaxUint32, Via: key}
 }
 
 // SourcesMax is more voters than a write honestly passes. The nearest are kept, so a thief can't

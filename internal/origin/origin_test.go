@@ -15,7 +15,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -56,7 +56,7 @@ func standIn(name string, role wire.Role) *party {
 
 // submitAs is submit for a stand-in.
 func (p *party) submitAs(name string, count int, stamp bayou.Stamp) []*bayou.Write {
-	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: state.Author{Name: name}}).Encode()
+	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: schema.Author{Name: name}}).Encode()
 	return p.sign(body, must(p.signer.Credentials(body, "")), count, stamp)
 }
 
@@ -164,7 +164,7 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 		victim, thief *party
 		real          []*bayou.Write // the victim's two runs, as the thief holds them
 	}
-	unwarranted := func(change func(*state.Author)) func(scene) []*bayou.Write {
+	unwarranted := func(change func(*schema.Author)) func(scene) []*bayou.Write {
 		return func(s scene) []*bayou.Write {
 			r := booking.Request{Op: booking.Cancel, Booking: "e41:1", By: booking.AuthorOf(s.thief.body(crew))}
 			change(&r.By)
@@ -200,12 +200,12 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 			text = text[:8] + head + text[len(s.victim.keys.Vouch(0).Text):]
 			return s.thief.sign(s.thief.body(desk), bayou.NewCredentials(s.thief.signer.Stream(), text), 1, 3)
 		},
-		"another name":      unwarranted(func(a *state.Author) { a.Name = "desk" }),
-		"higher rights":     unwarranted(func(a *state.Author) { a.Rights = state.Admin }),
-		"another token":     unwarranted(func(a *state.Author) { a.Token.ID[0]++ }),
-		"another replica":   unwarranted(func(a *state.Author) { a.Via.ID[0]++ }),
-		"a later issue":     unwarranted(func(a *state.Author) { a.Issued++ }),
-		"nobody in its own": unwarranted(func(a *state.Author) { *a = state.Author{} }),
+		"another name":      unwarranted(func(a *schema.Author) { a.Name = "desk" }),
+		"higher rights":     unwarranted(func(a *schema.Author) { a.Rights = schema.Admin }),
+		"another token":     unwarranted(func(a *schema.Author) { a.Token.ID[0]++ }),
+		"another replica":   unwarranted(func(a *schema.Author) { a.Via.ID[0]++ }),
+		"a later issue":     unwarranted(func(a *schema.Author) { a.Issued++ }),
+		"nobody in its own": unwarranted(func(a *schema.Author) { *a = schema.Author{} }),
 	}
 	for name, attack := range attacks {
 		for _, role := range []wire.Role{wire.Laptop, wire.Camp, wire.Voter} {
@@ -528,7 +528,7 @@ func TestAThiefWhoGoesOnFromAVotersChainLeavesNothingThatVotersRefuse(t *testing
 
 func TestWithoutATokenAReplicaWritesOnlyAsAKeeper(t *testing.T) {
 	act := func(act booking.Act, server bool) booking.Request {
-		r := booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: "ridge"}, IfVersion: "put"}
+		r := booking.Request{Op: booking.SwitchHold, Hold: &schema.HoldTerms{ID: "ridge"}, IfVersion: "put"}
 		if act != 0 {
 			r.Keeping = &booking.Keeping{Act: act, Server: server}
 		}

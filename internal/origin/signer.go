@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // warrantsMax bounds the credentials that a Signer has at hand. It makes the same ones again.
@@ -16,7 +16,7 @@ type Signer struct {
 	notary      Notary
 	own         Own
 	voter       bool // then a Sender signs the writes as they leave
-	credentials map[state.Author]*bayou.Credentials
+	credentials map[schema.Author]*bayou.Credentials
 
 	chain bayou.Digest
 	run   bayou.Run
@@ -24,7 +24,7 @@ type Signer struct {
 
 // NewSigner begins a stream. The nonce must never have been used with this notary.
 func NewSigner(notary Notary, nonce uint64, voter bool) *Signer {
-	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, credentials: map[state.Author]*bayou.Credentials{}}
+	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, credentials: map[schema.Author]*bayou.Credentials{}}
 }
 
 // Stream returns the stream that the signer signs.
@@ -36,7 +36,7 @@ func (s *Signer) Credentials(body, token string) (*bayou.Credentials, error) {
 }
 
 // CredentialsOf is Credentials for a request that has yet to be encoded.
-func (s *Signer) CredentialsOf(author state.Author, op booking.Op, token string) (*bayou.Credentials, error) {
+func (s *Signer) CredentialsOf(author schema.Author, op booking.Op, token string) (*bayou.Credentials, error) {
 	// A voter needs no warrant, but a write that has one outlasts the revocation of its word. Only its word raises the level.
 	if s.voter && (token == "" || op == booking.Upgrade) {
 		return nil, nil
@@ -45,11 +45,11 @@ func (s *Signer) CredentialsOf(author state.Author, op booking.Op, token string)
 }
 
 // OwnCredentials returns those that show the replica's key and need no token, given its AuthorOf.
-func (s *Signer) OwnCredentials(self state.Author) (*bayou.Credentials, error) {
+func (s *Signer) OwnCredentials(self schema.Author) (*bayou.Credentials, error) {
 	return s.warranted(self, "")
 }
 
-func (s *Signer) warranted(author state.Author, token string) (*bayou.Credentials, error) {
+func (s *Signer) warranted(author schema.Author, token string) (*bayou.Credentials, error) {
 	if p := s.credentials[author]; p != nil {
 		return p, nil
 	}

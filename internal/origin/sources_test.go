@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -19,11 +19,11 @@ func TestNoRelayCanHideOnWhoseWordAVoterHasAWrite(t *testing.T) {
 	held[0].Proof, held[2].Proof = nil, nil
 	held[1].Proof = bayou.Secondhand(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
 	trusting, wary := enrol("trusting", wire.Voter), enrol("wary", wire.Voter)
-	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
+	wary.keys = origin.Distrusting(wary.keys, func(key schema.KeyID) bool { return key == stolen.id.KeyID() })
 
 	got := connect(voter, trusting).send(held)
 	expect(t, "at a voter that has not heard", got, held)
-	if keys := trusting.keys.Vouchers(got[1].Proof.Credentials); !slices.Equal(keys, []state.KeyID{voter.id.KeyID(), stolen.id.KeyID()}) {
+	if keys := trusting.keys.Vouchers(got[1].Proof.Credentials); !slices.Equal(keys, []schema.KeyID{voter.id.KeyID(), stolen.id.KeyID()}) {
 		t.Errorf("it is told that the write rests on %v", keys)
 	}
 	expect(t, "at one that has", connect(voter, wary).send(held))
@@ -40,7 +40,7 @@ func TestNoRelayCanHideOnWhoseWordAVoterHasAWrite(t *testing.T) {
 func TestNoRelayCanHideTheSourcesOfALoneWriteBehindAnother(t *testing.T) {
 	voter, relay, other := enrol("v", wire.Voter), enrol("relay", wire.Laptop), enrol("other", wire.Voter)
 	held := voter.submit(token("e41", trust.Crew), 3, 1)
-	credentials := voter.keys.Vouch(held[0].Stream, state.KeyID{1})
+	credentials := voter.keys.Vouch(held[0].Stream, schema.KeyID{1})
 	var relayed []*bayou.Write
 	for _, w := range held {
 		lone, start := *w, origin.LoneStart(credentials)
@@ -58,7 +58,7 @@ func TestNoRelayCanHideTheSourcesOfALoneWriteBehindAnother(t *testing.T) {
 
 func TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord(t *testing.T) {
 	stolen, relay, wary := enrol("stolen", wire.Voter), enrol("relay", wire.Laptop), enrol("wary", wire.Voter)
-	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
+	wary.keys = origin.Distrusting(wary.keys, func(key schema.KeyID) bool { return key == stolen.id.KeyID() })
 	own := stolen.submit(token("e41", trust.Crew), 2, 1)
 	expect(t, "through a relay", connect(relay, wary).send(connect(stolen, relay).send(own)), own)
 	got := connect(stolen, wary).send(own)
@@ -77,7 +77,7 @@ func TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord(t *testing.T) {
 // It has been enrolled again under its name, and has its old data folder or a backup of that.
 func TestAVoterWithANewKeyPassesOnWhatItKeptUnderItsOldOne(t *testing.T) {
 	old, renewed, other, relay := enrol("v", wire.Voter), enrol("v", wire.Voter), enrol("other", wire.Voter), enrol("relay", wire.Laptop)
-	held, source := old.submit(token("e41", trust.Crew), 5, 1), state.KeyID{1}
+	held, source := old.submit(token("e41", trust.Crew), 5, 1), schema.KeyID{1}
 	heard := old.keys.Vouch(held[0].Stream, source)
 	held[2].Proof, held[3].Proof = bayou.Secondhand(heard), &bayou.Proof{Credentials: heard, Signature: bayou.Signature{0: 'l'}} // as in a folder of format 6
 

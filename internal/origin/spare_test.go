@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -16,7 +16,7 @@ func TestACampsWritesOutlastTheVotersThatPassedThemOn(t *testing.T) {
 	runs := [][]*bayou.Write{ridge.submit(e41, 3, 1), ridge.submit(e41, 1, 2), ridge.submit(token("h7", trust.Crew), 2, 3)}
 	up, across := connect(ridge, north), connect(north, south)
 	up.Unthinned, across.Unthinned = true, true
-	valley.keys = origin.Distrusting(valley.keys, func(state.KeyID) bool { return true })
+	valley.keys = origin.Distrusting(valley.keys, func(schema.KeyID) bool { return true })
 	expect(t, "the valley", connect(south, valley).send(across.send(up.send(runs...))), runs...)
 }
 
@@ -32,7 +32,7 @@ func TestAVoterVouchesForWhatCameWithoutItsSignature(t *testing.T) {
 func TestAThinnedBacklogRestsOnTheVoterThatPassedItOn(t *testing.T) {
 	ridge, north, valley := enrol("ridge", wire.Camp), enrol("north", wire.Voter), enrol("valley", wire.Camp)
 	e41 := token("e41", trust.Crew)
-	valley.keys = origin.Distrusting(valley.keys, func(state.KeyID) bool { return true })
+	valley.keys = origin.Distrusting(valley.keys, func(schema.KeyID) bool { return true })
 	if got := connect(north, valley).send(connect(ridge, north).send(ridge.submit(e41, 1, 1), ridge.submit(e41, 1, 2))); len(got) >= 2 {
 		t.Errorf("%d writes are believed without that voter", len(got))
 	}

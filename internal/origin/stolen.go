@@ -4,16 +4,16 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // Distrusting returns a Notary for which no signature is good that a voter's key makes once
 // stolen reports it or one of its sources. That is asked each time, since a link may be older than the news.
-func Distrusting(n Notary, stolen func(state.KeyID) bool) Notary { return distrusting{n, stolen} }
+func Distrusting(n Notary, stolen func(schema.KeyID) bool) Notary { return distrusting{n, stolen} }
 
 type distrusting struct {
 	Notary
-	stolen func(state.KeyID) bool
+	stolen func(schema.KeyID) bool
 }
 
 func (d distrusting) Examine(p *bayou.Credentials) (Mandate, error) {

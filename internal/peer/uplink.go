@@ -11,7 +11,7 @@ import (
 
 	"emberline/internal/peer/uplink"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -83,7 +83,7 @@ type dialedStream struct {
 	*uplink.Stream
 	transport *Transport
 	name      [16]byte
-	voter     state.Credential
+	voter     schema.Credential
 }
 
 // openStream makes a link of a site's first connection.
@@ -129,7 +129,7 @@ func (s dialedStream) widen(ctx context.Context, addr string) {
 // A streamKey names one of the streams that a voter has answered. No other member can join that.
 type streamKey struct {
 	name   [16]byte
-	dialer state.Credential
+	dialer schema.Credential
 }
 
 // admit makes a link of a site's connection, or adds it to the one that it names and returns ErrJoined.

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -128,14 +129,14 @@ type copier struct {
 	sv          *Service
 	signer      *origin.Signer
 	second      bool
-	credentials map[state.Author]*bayou.Credentials
+	credentials map[schema.Author]*bayou.Credentials
 	next        bayou.Name
 	added       []*bayou.Write
 }
 
 // newCopier does all that can fail, so that a batch is accepted whole.
 func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error) {
-	out = &copier{sv: sv, signer: sv.signer, second: second, credentials: map[state.Author]*bayou.Credentials{}, next: sv.db.log.Own()}
+	out = &copier{sv: sv, signer: sv.signer, second: second, credentials: map[schema.Author]*bayou.Credentials{}, next: sv.db.log.Own()}
 	if second {
 		out.signer, out.next = sv.urgent, sv.db.log.Urgent()
 	}
@@ -150,7 +151,7 @@ func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error)
 	return out, nil
 }
 
-func (out *copier) add(id, body string, by state.Author) (w *bayou.Write) {
+func (out *copier) add(id, body string, by schema.Author) (w *bayou.Write) {
 	switch log := out.sv.db.log; {
 	case out.signer.InRun():
 		w = log.AcceptAlong(id, body)

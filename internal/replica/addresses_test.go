@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -74,7 +74,7 @@ func TestARevocationLetsALaptopsRecordsBeCorrected(t *testing.T) {
 	me.Addr, me.Since = "nowhere", math.MaxInt64
 	real.Addr, real.Since = "next door", 5
 	g.say(g.greeted(server), wire.Config{Members: []wire.Member{misplaced, me}})
-	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(server.Name)}}), time.Unix(1e9, 0))
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(server.Name)}}), time.Unix(1e9, 0))
 	g.say(g.inTouch(), wire.Commits{Block: log.commitAll()[0]})
 	g.restart()
 	if g.greeted(real); !slices.Contains(g.members.dir.All(), real) || g.members.dir.Self().Since < 0 {

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -196,13 +197,13 @@ func (sv *Service) resultOf(reader state.Reader, a *acceptance, w *accepted) (Re
 		return rec.Result, err
 	}
 	same, differs := sv.matches(w.request, rec.kept, rec.result)
-	lost := Result{ID: w.id, Outcome: state.Conflict}
+	lost := Result{ID: w.id, Outcome: schema.Conflict}
 	if committed {
 		lost.Commit = a.conflicts.find(w.copy)
 	}
 	switch {
 	case differs || lost.Commit != 0:
-		lost.Reason = booking.Explain(reader, w.id, nil, &state.Result{Outcome: state.Conflict})
+		lost.Reason = booking.Explain(reader, w.id, nil, &schema.Result{Outcome: schema.Conflict})
 		return lost, nil
 	case forgotten:
 		pending := w.pending()

@@ -8,7 +8,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -62,5 +62,5 @@ func (h host) SiteOf(v commit.Voter) string {
 }
 
 func (h host) Revoked(camp trust.KeyID) bool {
-	return h.db.revocations.Barred().Revoked(auth.Key{Credential: state.Credential{ID: camp}})
+	return h.db.revocations.Barred().Revoked(auth.Key{Credential: schema.Credential{ID: camp}})
 }

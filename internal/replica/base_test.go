@@ -10,6 +10,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -39,7 +40,7 @@ func TestACutOffLaptopAsksOneNeighbourForItsBase(t *testing.T) {
 func TestALaptopWithTheBaseOfARevokedVoterIsNoForger(t *testing.T) {
 	g, log := newLaptop(t), newTestPrimary()
 	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
-	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}}), time.Unix(1e9, 0))
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: somePrimaryKey}}), time.Unix(1e9, 0))
 	g.drop(g.say(g.greeted(office), wire.Config{Roster: roster.Encode()}, wire.Commits{Block: log.commitAll()[0]}))
 	offer := wire.Status{Base: someBase.BaseID, Hops: topology.NoRoute}
 	asks := func(l *Link) bool {
@@ -107,7 +108,7 @@ func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 	} {
 		g := install(t, server).switchOn()
 		primary := newTestPrimary()
-		primary.Accept("archive:1", (&booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}).Encode(), time.Unix(1e9, 0))
+		primary.Accept("archive:1", (&booking.Request{Op: booking.Archive, Before: 1, By: schema.Author{Name: "ops", Rights: schema.Admin}}).Encode(), time.Unix(1e9, 0))
 		primary.commitAll()
 		parts, _ := packRows(primary.Tables())
 		parts[0].Base = someBase
@@ -130,11 +131,11 @@ func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 // laptopAfterArchive returns a laptop that has forgotten a season of so many books, with their ids made by a format.
 func laptopAfterArchive(t *testing.T, books int, format string) (g, voter *rig, forgotten []Submission) {
 	voter, g = newVoterAmong(t), newLaptop(t)
-	subs := []Submission{through(1, booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})}
-	for i := range state.Minute(books) {
-		subs = append(subs, through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: i, End: i + 1}}}}))
+	subs := []Submission{through(1, booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "tender", InService: true}})}
+	for i := range schema.Minute(books) {
+		subs = append(subs, through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: i, End: i + 1}}}}))
 	}
-	subs = append(subs, through(1, booking.Request{Op: booking.Archive, Before: state.Minute(books)}))
+	subs = append(subs, through(1, booking.Request{Op: booking.Archive, Before: schema.Minute(books)}))
 	for i := range subs {
 		subs[i].ID = fmt.Sprintf(format, i+1)
 	}
@@ -181,7 +182,7 @@ func TestADispatchersAmendRecordsWhetherTheBookingIsAnothers(t *testing.T) {
 	for author, want := range map[string]bool{"ada": false, "desk": true} {
 		g := laptopAfter(t, holdOfT14)
 		g.submit(new(Session), through(1, bookingT14))
-		amend := booking.Request{Op: booking.Amend, By: state.Author{Name: author, Rights: state.Dispatcher}, Booking: "new", Needs: bookingT14.Needs}
+		amend := booking.Request{Op: booking.Amend, By: schema.Author{Name: author, Rights: schema.Dispatcher}, Booking: "new", Needs: bookingT14.Needs}
 		ticket := g.submit(new(Session), Submission{ID: "amend", Body: amend.Encode()})
 		if g.must(amend.Decode(g.db.log.Find(ticket.writes[0].copy).Body)); amend.OfAnother != want {
 			t.Errorf("the amend of %s records %t", author, amend.OfAnother)
@@ -212,7 +213,7 @@ func TestAStreamGoesOnWhenAReceiptRecallsAWriteWhoseRetryWaits(t *testing.T) {
 // A later archive has the primary recall bookings that this laptop has never had, and its crowded filter matches their ids.
 func TestAReceiptRecallsOnlyWhatWasForgotten(t *testing.T) {
 	g, voter, _ := laptopAfterArchive(t, 9000, "uuid-%d")
-	book := through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 9000, End: 9060}}}})
+	book := through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 9000, End: 9060}}}})
 	for i := 0; i == 0 || g.db.log.Tables().Forgot(book.ID) == state.No; i++ {
 		book.ID = fmt.Sprint("new-", i)
 	}

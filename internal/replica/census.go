@@ -10,7 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -83,7 +83,7 @@ func loadCensus(e *env, ls *links, met auth.Keys, revocations *auth.Watch) (*cen
 
 // noteServersKey gives a server's entry the key that it lacks, without which no revocation would match it.
 func (c *census) noteServersKey(key auth.Key) {
-	if e := c.entries[key.Name]; e.Role == wire.Camp && key.Role == wire.Camp && e.Key == (state.KeyID{}) {
+	if e := c.entries[key.Name]; e.Role == wire.Camp && key.Role == wire.Camp && e.Key == (schema.KeyID{}) {
 		e.Key, e.Issuer = key.ID, key.Issuer
 		c.entries[key.Name] = e
 		c.news++
@@ -172,7 +172,7 @@ func (c *census) tell(l *Link, now time.Duration) {
 	if !c.isVoter() {
 		for i := range reports {
 			if abridge(&reports[i], c.Self.Site); !all {
-				reports[i].Key, reports[i].Issuer = state.KeyID{}, state.KeyID{}
+				reports[i].Key, reports[i].Issuer = schema.KeyID{}, schema.KeyID{}
 			}
 		}
 	}
@@ -246,10 +246,10 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			r := &reports[i]
 			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
 			if from.key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
-				r.Key, r.Issuer = state.KeyID{}, state.KeyID{}
+				r.Key, r.Issuer = schema.KeyID{}, schema.KeyID{}
 			}
 			if from.key.Role != wire.Camp || r.Site != from.peer.Site { // or he could keep it from waiting for one
-				r.Retired = state.KeyID{}
+				r.Retired = schema.KeyID{}
 			}
 			if old, _ := c.last(*r); r.Site != from.peer.Site && old.Level < r.Level {
 				r.Release, r.Level = old.Release, old.Level
@@ -259,9 +259,9 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			old, known := c.last(r)
 			relayed := from.key.Role == wire.Camp && known && old.Site == r.Site
 			if r.Lone() && c.isVoter() {
-				return !relayed || r.Key != old.Key && r.Key != state.KeyID{} // a false key that is revoked would take it off the list
+				return !relayed || r.Key != old.Key && r.Key != schema.KeyID{} // a false key that is revoked would take it off the list
 			}
-			moved := old.Role == wire.Camp && old.Key != (state.KeyID{}) && old.Site != r.Site && from.key.Role != wire.Camp // a laptop can claim any site
+			moved := old.Role == wire.Camp && old.Key != (schema.KeyID{}) && old.Site != r.Site && from.key.Role != wire.Camp // a laptop can claim any site
 			return r.Site != from.peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
@@ -312,9 +312,9 @@ func (c *census) note(by string, r wire.Report) {
 	}
 	r.Linked = r.Linked && !c.isVoter() // voters tell each other everything anyway
 	old, known := c.entries[r.Name]
-	if r.Key == (state.KeyID{}) {
+	if r.Key == (schema.KeyID{}) {
 		r.Key, r.Issuer = old.Key, old.Issuer
-	} else if known && old.Key == (state.KeyID{}) { // even an older report may have that
+	} else if known && old.Key == (schema.KeyID{}) { // even an older report may have that
 		old.Key, old.Issuer = r.Key, r.Issuer
 		c.entries[r.Name] = old
 		c.news++
@@ -362,8 +362,8 @@ func (c *census) prune() {
 	}
 }
 
-func credentialIn(r wire.Report) state.Credential {
-	return state.Credential{ID: r.Key, Issuer: r.Issuer}
+func credentialIn(r wire.Report) schema.Credential {
+	return schema.Credential{ID: r.Key, Issuer: r.Issuer}
 }
 
 // reports returns the entries by name.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // The state lists only the first conflicts of an ID, but any write that loses its ID must
@@ -25,7 +25,7 @@ func (f *conflictFeed) extend(b bayou.Block, own bayou.Stream) *conflictFeed {
 	var next conflictFeed
 	for i := range b.Entries {
 		switch e, c := &b.Entries[i], b.First+bayou.CSN(i); {
-		case state.OutcomeOf(e.Result) == state.Conflict:
+		case schema.OutcomeOf(e.Result) == schema.Conflict:
 			if next.commits == nil {
 				next.commits = map[bayou.Name]bayou.CSN{}
 			}

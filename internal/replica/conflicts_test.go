@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -15,18 +15,18 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 	const id, next = "e41:2", bayou.BlockEntriesMax + 1
 	// A crew may not put a resource, and the result of a rejected write has nothing to tell it by.
 	put := func(n int) string {
-		resource := state.Resource{ID: fmt.Sprint("T-", n), Kind: "tender"}
-		return (&booking.Request{Op: booking.Put, Resource: resource, By: state.Author{Name: "e41", Rights: state.Crew}}).Encode()
+		resource := schema.Resource{ID: fmt.Sprint("T-", n), Kind: "tender"}
+		return (&booking.Request{Op: booking.Put, Resource: resource, By: schema.Author{Name: "e41", Rights: schema.Crew}}).Encode()
 	}
 	for name, c := range map[string]struct {
 		body    string
 		blind   bool // the laptop has yet to hear of the ID
-		outcome state.Outcome
+		outcome schema.Outcome
 		commit  bayou.CSN
 	}{
-		"retry, with only the result": {put(0), false, state.Rejected, 1},
-		"rival, with only the result": {put(next), false, state.Conflict, next},
-		"rival, blind":                {put(next), true, state.Conflict, next},
+		"retry, with only the result": {put(0), false, schema.Rejected, 1},
+		"rival, with only the result": {put(next), false, schema.Conflict, next},
+		"rival, blind":                {put(next), true, schema.Conflict, next},
 	} {
 		log, g := newTestPrimary(), newLaptop(t)
 		l := g.greeted(server)

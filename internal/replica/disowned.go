@@ -7,7 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -23,7 +23,7 @@ import (
 type hearing struct {
 	stream bayou.Stream
 	under  *bayou.Credentials
-	from   state.KeyID
+	from   schema.KeyID
 }
 
 // hearingsMax bounds the notes that are at hand. The same ones are made again.
@@ -57,7 +57,7 @@ func (db *database) secondhand(h hearing) *bayou.Proof {
 		db.hearings = map[hearing]*bayou.Proof{}
 	}
 	if db.hearings[h] == nil {
-		sources := []state.KeyID{h.from}
+		sources := []schema.KeyID{h.from}
 		if h.under != nil {
 			sources = db.Proofs.Vouchers(h.under)
 		}
@@ -96,8 +96,8 @@ func (db *database) dropDisowned(streams bayou.Vector, count int) {
 }
 
 // seekDisowned is told of the revocations that have just become final.
-func (db *database) seekDisowned(final []state.Revoked) {
-	if slices.ContainsFunc(final, func(r state.Revoked) bool { return r.Issued }) {
+func (db *database) seekDisowned(final []schema.Revoked) {
+	if slices.ContainsFunc(final, func(r schema.Revoked) bool { return r.Issued }) {
 		db.holdsDisowned = db.holdsDisowned || db.log.HoldsAny(db.disowned())
 	}
 }

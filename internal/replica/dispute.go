@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func (r Reporter) Disputed() string {
 
 // meetOtherLog begins or renews the dispute. It heeds no key that has been revoked, even
 // tentatively, since a stolen voter can seal what it likes.
-func (r *Replica) meetOtherLog(peer string, vouchedBy state.Credential, at bayou.CSN) (heeded bool) {
+func (r *Replica) meetOtherLog(peer string, vouchedBy schema.Credential, at bayou.CSN) (heeded bool) {
 	if r.db.revocations.Barred().Revoked(auth.Key{Credential: vouchedBy}) {
 		return false
 	}
@@ -164,7 +164,7 @@ func (r *Replica) tickDispute(links []*Link, now time.Duration) {
 func (r *Replica) heedContradiction() {
 	if !r.contradicted && r.db.log.Contradicted() != nil {
 		r.contradicted = true
-		r.meetOtherLog("the voter that signed a receipt", state.Credential{}, r.db.head())
+		r.meetOtherLog("the voter that signed a receipt", schema.Credential{}, r.db.head())
 	}
 }
 
@@ -221,7 +221,7 @@ func (r *Replica) weigh(l *Link, m wire.Evidence) error {
 	if m.Relayed {
 		holder = cmp.Or(r.dispute.With, "a replica that "+holder+" has met")
 	}
-	if r.meetOtherLog(holder, state.Credential{ID: b.Seal.Sealer}, at) {
+	if r.meetOtherLog(holder, schema.Credential{ID: b.Seal.Sealer}, at) {
 		r.keepProof(m)
 	}
 	if !m.Relayed {

@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -46,11 +46,11 @@ func TestAForceWaitsForNoRevokedServerThatWasListedWithoutItsKey(t *testing.T) {
 	m := n.hosts[0]
 	n.run(10 * time.Second)
 	n.crash(n.machine("server"))
-	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf("server")}})})
+	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("server")}})})
 	n.run(time.Minute)
 	delete(n.machine("spare").census.entries, "server") // as if they had never met
 	e := m.census.entries["server"]
-	e.Key = state.KeyID{} // as release 0.3.0 saved it
+	e.Key = schema.KeyID{} // as release 0.3.0 saved it
 	m.census.entries["server"] = e
 	m.census.save()
 	n.restoreInPlace(m)

@@ -8,7 +8,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -37,7 +37,7 @@ const (
 )
 
 // handIns has the time at which each revoked key's allowance is whole again.
-type handIns map[state.KeyID]time.Duration
+type handIns map[schema.KeyID]time.Duration
 
 // isVoid reports whether a write can only be rejected, and will leave its id free.
 func (db *database) isVoid(w *bayou.Write) bool {
@@ -46,7 +46,7 @@ func (db *database) isVoid(w *bayou.Write) bool {
 }
 
 // payerOf returns whose allowance a peer draws on. A stolen server can enrol any number of laptops, so they share its own.
-func (r *Replica) payerOf(k auth.Key) state.KeyID {
+func (r *Replica) payerOf(k auth.Key) schema.KeyID {
 	if r.db.revocations.Barred().Signatures(k.Issuer) {
 		return k.Issuer
 	}

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -32,7 +33,7 @@ type keeper struct {
 
 	book    keeperBook
 	savedAt store.SyncPoint // of the tail, once that has the book
-	saved   []state.Keeper  // the borrowers that are on disk
+	saved   []schema.Keeper // the borrowers that are on disk
 	loan    string          // as in wire.Status
 	named   bool            // a voter has given it book.Laptops in this run
 
@@ -53,18 +54,18 @@ type keeper struct {
 type keeperBook struct {
 	// From is the commit from which the rest is complete. It is zero until a new, wiped or old folder has been in touch.
 	From      uint64
-	Answered  uint64         // the latest ask that it may have answered
-	Relied    uint64         // its last commit when it last took a dormant hold to be in force
-	Borrowers []state.Keeper // whom it has lent holds, and has yet to call on
+	Answered  uint64          // the latest ask that it may have answered
+	Relied    uint64          // its last commit when it last took a dormant hold to be in force
+	Borrowers []schema.Keeper // whom it has lent holds, and has yet to call on
 
 	// At a server:
 	Unsure  bool        // see settleUnsure
 	Laptops wire.Census // those of its site, and the retired keys
 
 	// At a laptop:
-	Site       string       // in its last run
-	Moved      bool         // which keeps it from borrowing
-	RetiredKey *state.KeyID // so does this, until the folder is enrolled with another
+	Site       string        // in its last run
+	Moved      bool          // which keeps it from borrowing
+	RetiredKey *schema.KeyID // so does this, until the folder is enrolled with another
 }
 
 func (k *keeper) load() error {
@@ -100,16 +101,16 @@ func (k *keeper) inTouch() bool { return !k.router.Lost() && k.router.Unproven(k
 
 // entry returns this replica as a keeper of a committed hold, or nil. The log lists no voters, and below
 // KeepersLevel nobody. There a site's servers take themselves to be asked by the switch.
-func (k *keeper) entry(h *state.Hold) *state.Keeper {
+func (k *keeper) entry(h *state.Hold) *schema.Keeper {
 	switch {
 	case k.hasKeepers() && !k.isVoter():
 		return h.Keeper(k.Self.Name, k.Credential)
 	case h.Always || h.Site != k.Self.Site || k.Self.Role == wire.Laptop:
 		return nil
 	case h.InForce:
-		return &state.Keeper{Server: true, Duty: state.MustAnswer, Since: h.Engaged}
+		return &schema.Keeper{Server: true, Duty: schema.MustAnswer, Since: h.Engaged}
 	}
-	return &state.Keeper{Server: true}
+	return &schema.Keeper{Server: true}
 }
 
 // keeps reports whether a committed hold can't be stood down without an answer that this replica has yet to give.
@@ -118,7 +119,7 @@ func (k *keeper) keeps(h *state.Hold) bool {
 	if e == nil || k.isVoter() || k.Retiring || k.closing || k.book.From == 0 || uint64(k.db.head()) < k.book.Answered {
 		return false
 	}
-	return e.Duty == state.Keeps || e.Duty == state.MustAnswer && e.Since > k.book.Answered
+	return e.Duty == schema.Keeps || e.Duty == schema.MustAnswer && e.Since > k.book.Answered
 }
 
 // entitled reports whether the replica may give a cover under a hold, as its view has that.
@@ -145,8 +146,8 @@ func (l *Link) mayBorrow() bool {
 	return l.peer.Greeted() && !l.peer.Far() && !l.toVoter() && l.knowsKeepers()
 }
 
-func (l *Link) isAmong(keepers []state.Keeper) bool {
-	return slices.ContainsFunc(keepers, func(k state.Keeper) bool { return k.Is(l.key.Name, l.key.Credential) })
+func (l *Link) isAmong(keepers []schema.Keeper) bool {
+	return slices.ContainsFunc(keepers, func(k schema.Keeper) bool { return k.Is(l.key.Name, l.key.Credential) })
 }
 
 // tick keeps the book. An old folder may lack answers and borrowers, and so counts as a new one.
@@ -227,7 +228,7 @@ func (k *keeper) lend() {
 	}
 	for _, l := range k.links.listed {
 		if loan != nil && k.lendsTo(l) && !l.isAmong(k.book.Borrowers) {
-			k.book.Borrowers, news = append(k.book.Borrowers, state.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
+			k.book.Borrowers, news = append(k.book.Borrowers, schema.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
 		}
 	}
 	if k.loan = string(loan); news {
@@ -275,7 +276,7 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 // askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.
 func (k *keeper) askFor(l *Link) wire.Asked {
 	for _, h := range k.db.log.Tables().Holds() {
-		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == state.MustAnswer && l.queued == 0 && l.session.Drained() {
+		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == schema.MustAnswer && l.queued == 0 && l.session.Drained() {
 			return wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since}
 		}
 	}
@@ -287,15 +288,15 @@ func (k *keeper) nameServer(r *booking.Request) {
 	if r.Op != booking.PutHold || r.Hold.Always || len(r.Hold.Resources) == 0 || !k.hasKeepers() {
 		return
 	}
-	var servers []state.Keeper
+	var servers []schema.Keeper
 	for _, m := range k.members.dir.All() {
 		if m.Role == wire.Camp && m.Site == r.Hold.Site {
-			servers = append(servers, state.Keeper{Name: m.Name, Key: k.keyOf(m.Name, credentialIn(k.census.entries[m.Name].Report))})
+			servers = append(servers, schema.Keeper{Name: m.Name, Key: k.keyOf(m.Name, credentialIn(k.census.entries[m.Name].Report))})
 		}
 	}
-	revoked := func(s state.Keeper) bool { return k.db.revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
-	if name := k.enrolled[r.Hold.Site]; name != "" && !slices.ContainsFunc(servers, func(s state.Keeper) bool { return !revoked(s) }) {
-		servers = []state.Keeper{{Name: name, Key: k.keyOf(name, state.Credential{})}}
+	revoked := func(s schema.Keeper) bool { return k.db.revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
+	if name := k.enrolled[r.Hold.Site]; name != "" && !slices.ContainsFunc(servers, func(s schema.Keeper) bool { return !revoked(s) }) {
+		servers = []schema.Keeper{{Name: name, Key: k.keyOf(name, schema.Credential{})}}
 	}
 	if servers = slices.DeleteFunc(servers, revoked); len(servers) == 1 {
 		r.Keeping = &booking.Keeping{Named: servers}
@@ -313,11 +314,11 @@ func (k *keeper) noteEnrolled(e Enrolled) {
 }
 
 // keyOf returns the latest key of a name, or zero. One that another has told of is the latest, unless this replica has met it too.
-func (k *keeper) keyOf(name string, told state.Credential) (key state.Credential) {
+func (k *keeper) keyOf(name string, told schema.Credential) (key schema.Credential) {
 	for _, met := range k.members.keys {
 		if met.Name == name {
 			if key = met.Credential; key == told {
-				told = state.Credential{}
+				told = schema.Credential{}
 			}
 		}
 	}

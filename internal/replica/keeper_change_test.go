@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -17,7 +17,7 @@ func (c *heldCamp) atOffice(id string, r booking.Request) {
 }
 
 func (c *heldCamp) revoke(name string) {
-	c.atOffice("revoke:"+name, booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(name)}})
+	c.atOffice("revoke:"+name, booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(name)}})
 }
 
 func (c *heldCamp) startAtOffice(name string) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -33,7 +33,7 @@ func (s *steward) laptopsOf(site string) wire.Census {
 }
 
 func (s *steward) isLiveLaptop(m wire.Report) bool {
-	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != state.KeyID{} && !s.db.log.Tables().ShutsOut(credentialIn(m))
+	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != schema.KeyID{} && !s.db.log.Tables().ShutsOut(credentialIn(m))
 }
 
 // reportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
@@ -94,7 +94,7 @@ func (k *keeper) lendsTo(l *Link) bool {
 	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return credentialIn(m) == l.key.Credential })
 }
 
-func (k *keeper) isRetired(b state.Keeper) bool {
+func (k *keeper) isRetired(b schema.Keeper) bool {
 	return slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return m.Retired == b.Key.ID })
 }
 

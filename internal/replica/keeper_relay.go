@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -49,9 +49,9 @@ func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
 }
 
 // signerOf returns who has signed a message, unless that is nobody or a revoked replica.
-func (r *Replica) signerOf(m wire.Laptops) (key state.KeyID, voter bool) {
+func (r *Replica) signerOf(m wire.Laptops) (key schema.KeyID, voter bool) {
 	signer, err := r.Proofs.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
-	if err != nil || !signer.Signed(m.Statement(), m.Signature) || r.db.log.Tables().ShutsOut(state.Credential{ID: signer.Key, Issuer: signer.Author.Via.Issuer}) {
+	if err != nil || !signer.Signed(m.Statement(), m.Signature) || r.db.log.Tables().ShutsOut(schema.Credential{ID: signer.Key, Issuer: signer.Author.Via.Issuer}) {
 		return key, false
 	}
 	return signer.Key, signer.Voter
@@ -62,8 +62,8 @@ func (r *Replica) signerOf(m wire.Laptops) (key state.KeyID, voter bool) {
 func (r *Replica) answerLaptops(l *Link, m *wire.Laptops) *Link {
 	key, _ := r.signerOf(*m)
 	for _, h := range r.db.log.Tables().Holds() {
-		i := slices.IndexFunc(h.Keepers, func(k state.Keeper) bool { return k.Server && k.Key.ID == key })
-		if i < 0 || key == (state.KeyID{}) {
+		i := slices.IndexFunc(h.Keepers, func(k schema.Keeper) bool { return k.Server && k.Key.ID == key })
+		if i < 0 || key == (schema.KeyID{}) {
 			continue
 		}
 		for _, e := range m.List[:min(len(m.List), censusShareMax)] {

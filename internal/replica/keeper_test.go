@@ -9,7 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store/storetest"
 )
 
@@ -35,8 +35,8 @@ func newHeldCampAt(t *testing.T, members string, level release.Level) *heldCamp 
 	return c
 }
 
-var holdForRidge = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{
-	ID: "ridge", Site: "ridge", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000},
+var holdForRidge = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{
+	ID: "ridge", Site: "ridge", Resources: []string{"T-14"}, Window: schema.Window{Start: heldFrom, End: heldFrom + 1000},
 }}
 
 func (c *heldCamp) putHold() {
@@ -54,10 +54,10 @@ func (c *heldCamp) link(up bool, d time.Duration) {
 func (c *heldCamp) book(at string, covered bool) {
 	c.t.Helper()
 	c.books++
-	m, start, s := c.machine(at), heldFrom+state.Minute(c.books), new(Session)
-	r := booking.Request{Op: booking.Book, By: state.Author{Name: "e41", Via: m.Credential}, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 1}}}}
+	m, start, s := c.machine(at), heldFrom+schema.Minute(c.books), new(Session)
+	r := booking.Request{Op: booking.Book, By: schema.Author{Name: "e41", Via: m.Credential}, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 1}}}}
 	answer := m.submit(s, Submission{ID: fmt.Sprint("app.by=e41:", c.books), Body: r.Encode()}).writes[0].answer
-	if c.run(time.Second); answer.ID == "" || answer.Outcome != state.Booked || (answer.CoveredBy != "") != covered {
+	if c.run(time.Second); answer.ID == "" || answer.Outcome != schema.Booked || (answer.CoveredBy != "") != covered {
 		c.t.Fatalf("%s answers %+v", at, answer)
 	}
 }

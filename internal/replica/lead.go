@@ -9,7 +9,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -96,8 +96,8 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 }
 
 // hearSealed heeds no voter that has been removed or revoked, since its key may be a thief's.
-func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer state.KeyID) {
-	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: state.Credential{ID: sealer}}) {
+func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer schema.KeyID) {
+	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: schema.Credential{ID: sealer}}) {
 		from.lead.heard = max(from.lead.heard, c)
 		v.group.HearOf(c, from.site(), from.lead.agreed)
 	}
@@ -187,7 +187,7 @@ func (h host) campServers() map[string][]string {
 		}
 	}
 	for name, e := range h.census.entries {
-		if e.Role == wire.Camp && (e.Key != state.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
+		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
 			sites[e.Site] = append(sites[e.Site], name)
 		}
 	}

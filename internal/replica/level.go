@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // level returns the rules level in force, as far as this replica has applied the log.
@@ -40,7 +40,7 @@ func (sv *Service) checkLevel(c *WriteCall) error {
 func (db *database) upgradeNeeded() string {
 	stopped, outgrown := db.log.Stopped(), db.level() > release.LevelMax
 	switch {
-	case errors.Is(stopped, state.ErrUnknownEffect), stopped != nil && outgrown:
+	case errors.Is(stopped, schema.ErrUnknownEffect), stopped != nil && outgrown:
 		return fmt.Sprintf("upgrade needed: release %s can't apply commit %d, and shows none from there on; it still takes writes and passes them on",
 			release.Name, db.log.Applied().Commit+1)
 	case outgrown && db.isVoter():

@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -90,7 +90,7 @@ func (c *loneCensus) note(r wire.Report, firstHand bool) (news bool) {
 	if known && !firstHand && heard.Sub(e.Heard) < censusSlack && !e.Heard.After(c.Wall()) {
 		return false
 	}
-	if r.Key == (state.KeyID{}) {
+	if r.Key == (schema.KeyID{}) {
 		r.Key, r.Issuer = e.Key, e.Issuer
 	}
 	r.Retired, r.Linked = cmp.Or(r.Retired, e.Retired), false

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -111,7 +111,7 @@ func (g *rig) lastCommitTime(id string) time.Time {
 	if err != nil || entry.ID != id {
 		g.t.Fatalf("the last commit is %q, not %s: %v", entry.ID, id, err)
 	}
-	var result state.Result
+	var result schema.Result
 	g.must(result.Decode(entry.Result))
 	return time.Unix(int64(result.At), 0)
 }

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -131,7 +132,7 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior)
 		} else if !final && !d.staysPending() && !o.turnedAway(w, prior) { // the view may lag behind the log
-			o.setting.SharedID = state.NamedOwner(w.id) != w.request.By.Name
+			o.setting.SharedID = schema.NamedOwner(w.id) != w.request.By.Name
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
 			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. So no refusal could stand.
@@ -199,7 +200,7 @@ func (o *offers) termsOf(waiting *bayou.Write) *booking.Request {
 	r := readable(waiting.Body)
 	if r != nil && r.IsOld() {
 		if r.Accepted, r.After = o.accepted, nil; r.Op.IsEdit() {
-			r.Lines = []state.Line{{ID: uint64(waiting.Stream), Epoch: waiting.Seq}}
+			r.Lines = []schema.Line{{ID: uint64(waiting.Stream), Epoch: waiting.Seq}}
 		}
 		r.Shown.Pending = r.Shown.Pending || len(r.Needs) > 0 && !r.Shown.Known
 	}
@@ -218,7 +219,7 @@ func (o *offers) isStillPending(write string, r *booking.Request) bool {
 	if row, ok := view.Row(id); !ok || row.Owner != name {
 		return true
 	}
-	return slices.ContainsFunc(view.Notice(id, name).Answers, func(a state.Answer) bool { return a.Says == state.SaysUnknown })
+	return slices.ContainsFunc(view.Notice(id, name).Answers, func(a schema.Answer) bool { return a.Says == schema.SaysUnknown })
 }
 
 // place gives a request what this replica adds to it, and the terms of its first copy if those are known.
@@ -227,7 +228,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	sv, tables := o.sv, o.sv.db.log.Tables()
 	r.Site, r.Accepted = sv.Self.Site, o.accepted
 	if r.DatesTicket = sv.db.level() >= booking.PastLevel; r.DatesTicket && o.call.Waited > 0 && recordsAnswer(r.Op) {
-		r.Made = state.MinuteOf(time.Unix(int64(o.accepted), 0).Add(-o.call.Waited))
+		r.Made = schema.MinuteOf(time.Unix(int64(o.accepted), 0).Add(-o.call.Waited))
 	}
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
@@ -259,7 +260,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 // newLine names a line that no session has had.
 func (sv *Service) newLine() uint64 {
 	sv.linesBegun++
-	return state.LineID(uint64(sv.signer.Stream()), sv.linesBegun)
+	return schema.LineID(uint64(sv.signer.Stream()), sv.linesBegun)
 }
 
 // repeat answers a write whose id is taken in the view with the result of its first copy.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -24,7 +25,7 @@ func (sv *Service) checkOwners(c *WriteCall) error {
 	var view state.Reader
 	for i, w := range c.Writes {
 		by := &w.Request.By
-		if w.Request.Booking == "" && len(w.Request.Steps) == 0 || by.Rights >= state.Dispatcher || w.Ticket != "" {
+		if w.Request.Booking == "" && len(w.Request.Steps) == 0 || by.Rights >= schema.Dispatcher || w.Ticket != "" {
 			continue
 		}
 		if view == nil {

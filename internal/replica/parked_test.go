@@ -10,7 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -165,7 +165,7 @@ func TestAVoterKeepsNothingOfWritesThatFollowNothing(t *testing.T) {
 
 func TestARevokedThiefsParkedWritesAreDropped(t *testing.T) {
 	log, g := newTestPrimary(), newLaptop(t)
-	revoke := booking.Request{Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: keyOf(thief.Name)}}
+	revoke := booking.Request{Op: booking.Revoke, By: schema.Author{Name: "ada", Rights: schema.Admin}, Revocation: schema.Revocation{Replica: keyOf(thief.Name)}}
 	log.Accept("ada:1", revoke.Encode(), time.Unix(1e9, 0))
 	link, honest := g.greeted(thief), honestWrite(7, 2)
 	g.say(link, wire.Writes{honest})

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/changes"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -76,8 +77,8 @@ func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T)
 func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	putOfT15, old, r, othersHold := putOfT14, bookingT14, bookingT14, holdOfT14
 	putOfT15.Resource.ID = "T-15"
-	old.Needs = []booking.Need{{Resource: "T-15", Window: state.Window{Start: 60, End: 120}}}
-	r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	old.Needs = []booking.Need{{Resource: "T-15", Window: schema.Window{Start: 60, End: 120}}}
+	r.Needs = []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
 	othersHold.Hold = new(*holdOfT14.Hold)
 	othersHold.Hold.Site = "elsewhere"
 	for _, c := range []struct {
@@ -105,7 +106,7 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 	putOfT15, flexible := putOfT14, bookingT14
 	putOfT15.Resource.ID = "T-15"
-	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
 	lost := func(sub Submission) Submission { sub.Retry = true; return sub }
 	again := keeping(1, flexible)
 	again.First = new(Session)
@@ -132,7 +133,7 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 			c.sub.StaleOK, c.sub.Urgent = true, urgent
 			for range 2 {
 				answer, shown := g.acknowledged(g.submit(&s, c.sub))
-				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
+				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != schema.Booked {
 					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
 				}
 			}
@@ -170,7 +171,7 @@ func TestPendingIsRecordedAgainAfterItWasAcknowledged(t *testing.T) {
 	g, sub := laptopAfter(t), keeping(1, bookingT14)
 	listed := func() []state.Change {
 		g.must(g.read(Session{}, Tentative))
-		return g.db.view.Tentative().Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+		return g.db.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes
 	}
 	g.send(&Session{Commit: 900}, sub)
 	seen := through(1, booking.Request{Op: booking.Seen, Marks: []changes.Mark{changes.MarkOf(&listed()[0], 0)}})
@@ -190,7 +191,7 @@ func TestATokenHasAPendingAnswerAfterManyCoveredOnes(t *testing.T) {
 	g, s, codec := laptopAfter(t, hold), new(Session), session.NewCodec("cluster")
 	for i := range 50 {
 		r := bookingT14
-		r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: state.Minute(200 + i), End: state.Minute(201 + i)}}}
+		r.Needs = []booking.Need{{Resource: "T-14", Window: schema.Window{Start: schema.Minute(200 + i), End: schema.Minute(201 + i)}}}
 		if answer := g.send(s, sending(fmt.Sprint("e41.by=ada:", i), r)); answer.CoveredBy == "" {
 			t.Fatalf("setup: the answer is %+v", answer)
 		}

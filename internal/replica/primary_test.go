@@ -9,7 +9,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // On a slow office link, the heartbeats behind a larger block would come too late.
@@ -19,7 +19,7 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 	g.run()
 	subs := make([]Submission, 1000)
 	for i := range subs {
-		r := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{End: 60}}}}
+		r := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{End: 60}}}}
 		for len(r.Note) < booking.NoteMax*9/10 {
 			r.Note += rand.Text()
 		}
@@ -52,7 +52,7 @@ func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
 		{antientropy.OfferQuota.Writes, 50, false},
 		{antientropy.OfferQuota.Bytes / booking.NoteMax, booking.NoteMax, false},
 	} {
-		camps[i].body = (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{End: 60}}}, Note: strings.Repeat("x", c.size)}).Encode()
+		camps[i].body = (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{End: 60}}}, Note: strings.Repeat("x", c.size)}).Encode()
 		if camps[i].offer(1); camps[i].offer(c.writes) != c.admitted {
 			t.Errorf("%d writes of %d bytes: admitted should be %v", c.writes, c.size, c.admitted)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -184,7 +184,7 @@ func TestNoClientHasAViewBuiltWhileTheHistoryIsRead(t *testing.T) {
 	g.write("waiting")
 	must(g.Tail.Flush())
 	g.must(g.boot())
-	cancel.By = state.Author{Name: "e41", Rights: state.Crew}
+	cancel.By = schema.Author{Name: "e41", Rights: schema.Crew}
 	g.call(func() {
 		must(g.service.Advance(callOf(new(Session), Submission{ID: "e41:1", Body: cancel.Encode()}), 0))
 		_, _, err := g.service.Changes(new(Session), new(g.service.Cursor()), "")

@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -274,7 +274,7 @@ func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
 // The missed commits are few, so the log has about caught up while the backlog's results are still coming ahead of it.
 func TestReceiptsShowThatABacklogIsCommitting(t *testing.T) {
 	g, l := pinnedLaptop(t)
-	writes, applied := g.db.log.AcceptedAfter(0), (&state.Result{Outcome: state.Applied}).Encode()
+	writes, applied := g.db.log.AcceptedAfter(0), (&schema.Result{Outcome: schema.Applied}).Encode()
 	g.say(l, wire.Status{Hops: 2, Ready: true, Horizon: 2 * antientropy.CatchingUpLag}, wire.Commits{Block: someLog.span(0, 0)})
 	for part := range slices.Chunk(writes[:8000], 1000) {
 		var list []bayou.Receipt

@@ -9,8 +9,8 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -192,7 +192,7 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 // mayBeOfLevel1 reports whether some results may say too little to be shown out of turn. At level 1 a cancel that found its
 // booking ended had no effect. An old result doesn't say its level, but none is of level 1 once the log here has passed that.
 func (r *Replica) mayBeOfLevel1(receipts []bayou.Receipt) bool {
-	var result state.Result
+	var result schema.Result
 	return max(r.FirstLevel, r.db.log.Tables().Level()) == 1 &&
 		slices.ContainsFunc(receipts, func(receipt bayou.Receipt) bool { return result.Decode(receipt.Result) == nil && result.Old })
 }

@@ -13,8 +13,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -63,7 +63,7 @@ func TestAWriteIsNotDeniedOnTheStrengthOfAReceiptThatSaysNothing(t *testing.T) {
 	g := newLaptop(t)
 	l := g.say(g.greeted(neighbour), wire.Commits{Block: someLog.span(0, 0)})
 	g.pass(time.Minute, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
-	copy := bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:1", Result: (&state.Result{Outcome: state.Duplicate}).Encode()}
+	copy := bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:1", Result: (&schema.Result{Outcome: schema.Duplicate}).Encode()}
 	cursor := g.service.Cursor()
 	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 900, Entry: copy}))
 	g.run()
@@ -93,7 +93,7 @@ func TestOnlyASitePutsUrgentWritesFirst(t *testing.T) {
 func TestAFloodOfUrgentWritesLeavesRoomForTheBacklog(t *testing.T) {
 	g := laptopAfter(t)
 	g.write("waiting:1")
-	body := (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}).Encode()
+	body := (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}}}}).Encode()
 	for i := range 3000 {
 		g.submit(new(Session), Submission{ID: fmt.Sprint("flood:", i), Body: body, Urgent: true})
 	}
@@ -151,11 +151,11 @@ func TestReceiptsWithAGapAreNotTakenInPart(t *testing.T) {
 
 func TestAWriteThatLosesItsIDToAnotherNameIsNotLeftPending(t *testing.T) {
 	g, first := newLaptop(t), someLog.blocks[0].Entries[0]
-	body := (&booking.Request{Op: booking.Cancel, By: state.Author{Name: "another"}, Booking: "e41:9"}).Encode()
+	body := (&booking.Request{Op: booking.Cancel, By: schema.Author{Name: "another"}, Booking: "e41:9"}).Encode()
 	ticket := g.submit(new(Session), Submission{ID: first.ID, Body: body})
 	g.say(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)})
 	g.run()
-	if got := must(g.service.finalResult(new(Session), ticket, 0)); got.Outcome != state.Conflict {
+	if got := must(g.service.finalResult(new(Session), ticket, 0)); got.Outcome != schema.Conflict {
 		t.Errorf("it is answered %+v", got)
 	}
 }
@@ -172,7 +172,7 @@ func TestReceiptsOutliveACrashThatTheHistoryHasNoTimeFor(t *testing.T) {
 
 // In a return the history has megabytes to save at any moment. An answer need not wait for those, unless a restart would lose its receipt without them.
 func TestAnEarlyResultWaitsForTheHistoryOnlyIfItRestsOnThat(t *testing.T) {
-	applied := (&state.Result{Outcome: state.Applied}).Encode()
+	applied := (&schema.Result{Outcome: schema.Applied}).Encode()
 	for _, follows := range []bool{false, true} {
 		g, l := pinnedLaptop(t)
 		g.held[SavingHistory] = true
@@ -204,7 +204,7 @@ func TestAnEarlyResultWaitsForTheHistoryOnlyIfItRestsOnThat(t *testing.T) {
 // The server's own view has them, so a laptop that refused them would differ from it until the log came.
 func TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer(t *testing.T) {
 	for from, want := range map[wire.Member]int{server: 1, thief: 0} {
-		g, r := laptopAfter(t, booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}}), firstReceipt()
+		g, r := laptopAfter(t, booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: somePrimaryKey}}), firstReceipt()
 		g.members.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "kept", Key: keyOf("kept")}}, Removed: []trust.KeyID{somePrimaryKey}})
 		r.Commit, r.Name = 900, bayou.Name{Stream: 99, Seq: 1}
 		if g.say(g.greeted(from), signedReceipts(somePrimary, r)); g.db.log.Ahead() != want {
@@ -243,11 +243,11 @@ func TestANewNeighbourIsPassedMoreReceiptsThanItsLinkCanQueue(t *testing.T) {
 func TestAStreamIsGivenAReceiptBeforeTheViewIsRebuilt(t *testing.T) {
 	g, l := pinnedLaptop(t)
 	g.held[Replaying] = true
-	entry := func(seq uint64, outcome state.Outcome) bayou.Receipt {
+	entry := func(seq uint64, outcome schema.Outcome) bayou.Receipt {
 		w := g.db.log.Find(bayou.Name{Stream: g.db.log.Own().Stream, Seq: seq})
-		return bayou.Receipt{Commit: bayou.CSN(900 + seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: outcome}).Encode()}}
+		return bayou.Receipt{Commit: bayou.CSN(900 + seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&schema.Result{Outcome: outcome}).Encode()}}
 	}
-	g.say(l, signedReceipts(somePrimary, entry(1, state.Applied), entry(2, state.Duplicate), entry(3, state.Rejected)))
+	g.say(l, signedReceipts(somePrimary, entry(1, schema.Applied), entry(2, schema.Duplicate), entry(3, schema.Rejected)))
 	var s Session
 	var cursor uint64
 	var ids []string
@@ -268,7 +268,7 @@ func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
 	g, l := pinnedLaptop(t)
 	g.held[Replaying] = true
 	w := g.db.log.Find(bayou.Name{Stream: g.db.log.Own().Stream, Seq: 1})
-	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 901, Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}}))
+	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 901, Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&schema.Result{Outcome: schema.Applied}).Encode()}}))
 	if _, ok := g.service.receipted(w.ID); !ok {
 		t.Fatal("setup: a waiting client would not have the result")
 	}
@@ -284,7 +284,7 @@ func TestAReaderForcesNoRebaseForReceiptsThatAreGoingOnTop(t *testing.T) {
 	g.held[Replaying] = true
 	var list []bayou.Receipt
 	for _, w := range g.db.log.AcceptedAfter(0) {
-		list = append(list, bayou.Receipt{Commit: bayou.CSN(900 + w.Seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+		list = append(list, bayou.Receipt{Commit: bayou.CSN(900 + w.Seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&schema.Result{Outcome: schema.Applied}).Encode()}})
 	}
 	for part := range slices.Chunk(list, 1024) {
 		g.say(l, signedReceipts(somePrimary, part...))
@@ -306,17 +306,17 @@ func TestAReaderForcesNoRebaseForReceiptsThatAreGoingOnTop(t *testing.T) {
 
 // The voters were restored, and the book has committed again, later than its amend had. Both receipts are genuine.
 func TestReceiptsOfTwoHistoriesStopNoReplica(t *testing.T) {
-	receipt := func(commit bayou.CSN, id string, e state.Effect, start state.Minute) wire.Receipts {
-		e.Slots = []state.Slot{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}}
-		result := state.Result{Outcome: state.Booked, By: "e41", Effects: []state.Effect{e}}
+	receipt := func(commit bayou.CSN, id string, e schema.Effect, start schema.Minute) wire.Receipts {
+		e.Slots = []schema.Slot{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 60}}}
+		result := schema.Result{Outcome: schema.Booked, By: "e41", Effects: []schema.Effect{e}}
 		entry := bayou.Entry{Name: bayou.Name{Stream: bayou.Stream(commit), Seq: 1}, ID: id, Result: result.Encode()}
 		return signedReceipts(somePrimary, bayou.Receipt{Commit: commit, Entry: entry})
 	}
 	g := newLaptop(t)
 	g.say(g.greeted(thief), wire.Commits{Block: someLog.span(0, 0)},
-		receipt(800, "e41:2", state.Effect{Kind: state.SetSlots, Booking: "e41:1"}, 600),
-		receipt(900, "e41:1", state.Effect{Kind: state.MakeBooking}, 60),
-		receipt(901, "e41:3", state.Effect{Kind: state.SetSlots, Booking: "e41:1"}, 600))
+		receipt(800, "e41:2", schema.Effect{Kind: schema.SetSlots, Booking: "e41:1"}, 600),
+		receipt(900, "e41:1", schema.Effect{Kind: schema.MakeBooking}, 60),
+		receipt(901, "e41:3", schema.Effect{Kind: schema.SetSlots, Booking: "e41:1"}, 600))
 	for range 2 {
 		l := g.greeted(neighbour)
 		g.pass(time.Minute, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
@@ -337,7 +337,7 @@ func TestNoResultOfLevel1IsShownAheadOfTheLog(t *testing.T) {
 		g := install(t, self)
 		g.cfg.FirstLevel = c.firstLevel
 		g.switchOn()
-		result := state.Result{Outcome: state.Applied, Old: c.old}
+		result := schema.Result{Outcome: schema.Applied, Old: c.old}
 		r := bayou.Receipt{Commit: 900, Entry: bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:2", Result: result.Encode()}}
 		l := g.reach(office, wire.Status{Commit: 90_000, Hops: 1, Beacon: g.beacon(90_000)})
 		if g.say(l, signedReceipts(somePrimary, r)); g.db.log.Ahead() != c.want {
@@ -367,7 +367,7 @@ func TestAWaitingWriteIsPendingOnceAReceiptHasTakenItsSlot(t *testing.T) {
 	}
 	g.held[Replaying] = false
 	g.pass(time.Minute, nil)
-	if rec := must(g.service.Record(new(Session), Tentative, "b:1")); rec.Pending || rec.Outcome != state.Rejected {
+	if rec := must(g.service.Record(new(Session), Tentative, "b:1")); rec.Pending || rec.Outcome != schema.Rejected {
 		t.Errorf("after a rebase, b:1 is %+v", rec.Result)
 	}
 }

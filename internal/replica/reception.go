@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -21,7 +21,7 @@ type reception struct {
 
 // A refusal names both keys, since the folder may be enrolled again under another.
 type refusal struct {
-	Of state.KeyID
+	Of schema.KeyID
 	By auth.Key
 }
 

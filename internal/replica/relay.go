@@ -8,7 +8,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -152,7 +152,7 @@ func (r *Replica) receiveFetched(l *Link, m wire.Fetched) error {
 		return nil
 	}
 	revoked := r.db.log.Tables().Revocations()
-	if !r.voter.seated() || r.members.roster.HasRemoved(m.Sealer) || revoked.Bars(&state.Author{Via: state.Credential{ID: m.Sealer}}) != state.CauseNone {
+	if !r.voter.seated() || r.members.roster.HasRemoved(m.Sealer) || revoked.Bars(&schema.Author{Via: schema.Credential{ID: m.Sealer}}) != schema.CauseNone {
 		return nil
 	}
 	if err := r.members.sealers.CheckFetched(m); err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -23,9 +23,9 @@ func serverWithAHold(t *testing.T) *rig {
 
 func serverWithAHoldOf(t *testing.T) (*rig, *testPrimary) {
 	g, log := install(t, server).switchOn(), newTestPrimary()
-	terms := state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000}}
+	terms := schema.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: schema.Window{Start: heldFrom, End: heldFrom + 1000}}
 	put := booking.Request{Op: booking.PutHold, Hold: &terms}
-	put.Keeping = &booking.Keeping{Named: []state.Keeper{{Name: server.Name, Key: g.Credential}}}
+	put.Keeping = &booking.Keeping{Named: []schema.Keeper{{Name: server.Name, Key: g.Credential}}}
 	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
 	log.Accept("hold", byAdmin(put), time.Unix(1e9, 0))
 	g.commit(log.commitAll()[0])
@@ -39,9 +39,9 @@ func serverWithAHoldOf(t *testing.T) (*rig, *testPrimary) {
 func (g *rig) expectCover(want bool, when string) {
 	g.t.Helper()
 	n := int(g.now / time.Second)
-	start := heldFrom + state.Minute(n)
-	book := booking.Request{Op: booking.Book, By: state.Author{Name: "e41", Rights: state.Dispatcher}, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 1}}}}
-	if r := g.send(new(Session), Submission{ID: fmt.Sprint("app.by=e41:", n), Body: book.Encode()}); r.Outcome != state.Booked || (r.CoveredBy != "") != want {
+	start := heldFrom + schema.Minute(n)
+	book := booking.Request{Op: booking.Book, By: schema.Author{Name: "e41", Rights: schema.Dispatcher}, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 1}}}}
+	if r := g.send(new(Session), Submission{ID: fmt.Sprint("app.by=e41:", n), Body: book.Encode()}); r.Outcome != schema.Booked || (r.CoveredBy != "") != want {
 		g.t.Errorf("%s, the answer is %+v", when, r)
 	}
 }

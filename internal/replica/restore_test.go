@@ -8,7 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestRestoreGivesTheSameState(t *testing.T) {
@@ -34,10 +34,10 @@ func TestRestoreGivesTheSameState(t *testing.T) {
 func randomRequest(rng *rand.Rand, i int) *booking.Request {
 	const tenders = 5
 	if i < tenders {
-		return &booking.Request{Op: booking.Put, By: state.Author{Rights: state.Dispatcher}, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
+		return &booking.Request{Op: booking.Put, By: schema.Author{Rights: schema.Dispatcher}, Resource: schema.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
 	}
-	start := state.Minute(30_000_000 + rng.IntN(200_000))
-	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: state.Window{Start: start, End: start + 90}}}
+	start := schema.Minute(30_000_000 + rng.IntN(200_000))
+	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: schema.Window{Start: start, End: start + 90}}}
 	switch earlier := fmt.Sprint("a:", rng.IntN(i)); rng.IntN(4) {
 	case 0:
 		return &booking.Request{Op: booking.Cancel, Booking: earlier}

@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 )
 
@@ -72,7 +72,7 @@ func (sv *Service) priorCopies(writes []accepted) ([]priorCopy, error) {
 
 // isForeign reports whether the CLIENT of an id is another name's.
 func (sv *Service) isForeign(id string, r *booking.Request) bool {
-	named := state.NamedOwner(id)
+	named := schema.NamedOwner(id)
 	return named != "" && named != r.By.Name || sv.db.log.Tables().IsForeign(id, r.By.Name)
 }
 

@@ -9,12 +9,12 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // through returns the request as the replica with this key would have it from a client.
 func through(via byte, r booking.Request) Submission {
-	r.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via}}}
+	r.By = schema.Author{Name: "ada", Rights: schema.Admin, Via: schema.Credential{ID: schema.KeyID{via}}}
 	return Submission{ID: "new", Body: r.Encode()}
 }
 
@@ -82,7 +82,7 @@ func TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded(t *testing.T) {
 }
 
 func TestACancelRecordsItsAnswer(t *testing.T) {
-	for version, want := range map[string]state.Outcome{"old": state.Applied, "other": state.Rejected} {
+	for version, want := range map[string]schema.Outcome{"old": schema.Applied, "other": schema.Rejected} {
 		cancel := cancelOfOld
 		cancel.IfVersion = version
 		for _, before := range []*Session{nil, {}, {Commit: 900}} { // a first copy: none, answered, or pending
@@ -92,7 +92,7 @@ func TestACancelRecordsItsAnswer(t *testing.T) {
 			}
 			ticket := g.submit(new(Session), through(1, cancel))
 			answer, shown := g.acknowledged(ticket)
-			if answer.Outcome != want || answer.Pending || shown.Pending || shown.Known != (want == state.Rejected) {
+			if answer.Outcome != want || answer.Pending || shown.Pending || shown.Known != (want == schema.Rejected) {
 				t.Errorf("after %v, the answer is %+v, and the record %+v", before, answer, shown)
 			}
 		}
@@ -175,7 +175,7 @@ func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 		view.Look()
 		_, cursor, _ = view.Changed(cursor, "")
 		answer, _ := g.acknowledged(ticket)
-		if news, _, _ := view.Changed(cursor, ""); answer.Outcome != state.Booked || len(news) != 1 {
+		if news, _, _ := view.Changed(cursor, ""); answer.Outcome != schema.Booked || len(news) != 1 {
 			t.Errorf("by way of %v, %d changes follow the answer %+v", vias, len(news), answer)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/topology"
@@ -59,7 +59,7 @@ var (
 func keyOf(name string) trust.KeyID { return trust.KeyIDOf([]byte(name)) }
 
 func certified(m wire.Member) auth.Key {
-	return auth.Key{Name: m.Name, Role: m.Role, Credential: state.Credential{ID: keyOf(m.Name)}}
+	return auth.Key{Name: m.Name, Role: m.Role, Credential: schema.Credential{ID: keyOf(m.Name)}}
 }
 
 // install prepares a machine that has yet to start. If it is a voter, the founders are its group.

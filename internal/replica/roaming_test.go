@@ -8,8 +8,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 )
 
 // Each crew edits its booking three times with stale=ok, and moves between two camps that are cut off.
@@ -17,7 +17,7 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 	const crews = 200
 	rng, codec := rand.New(rand.NewPCG(34, 0)), session.NewCodec("cluster")
 	minute := func(n int) []booking.Need {
-		return []booking.Need{{Resource: "T-14", Window: state.Window{Start: state.Minute(60 + n), End: state.Minute(61 + n)}}}
+		return []booking.Need{{Resource: "T-14", Window: schema.Window{Start: schema.Minute(60 + n), End: schema.Minute(61 + n)}}}
 	}
 	primary, camps := newTestPrimary(), []*rig{newLaptop(t).early(), newLaptop(t)}
 	camps[1].restart() // for a stream of its own
@@ -25,7 +25,7 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 	primary.Accept("T-14", byAdmin(putOfT14), time.Unix(1e9, 0))
 	for crew := range crews {
 		primary.Accept(fmt.Sprint("e", crew, ":1"), byAdmin(booking.Request{Op: booking.Book, Needs: minute(crew), Copy: booking.Copy{
-			Accepted: 1, Shown: booking.Shown{Known: true, Slots: []state.Slot{{Resource: "T-14", Window: minute(crew)[0].Window}}},
+			Accepted: 1, Shown: booking.Shown{Known: true, Slots: []schema.Slot{{Resource: "T-14", Window: minute(crew)[0].Window}}},
 		}}), time.Unix(1e9, 0))
 	}
 	for _, b := range primary.commitAll() {
@@ -35,7 +35,7 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 		}
 	}
 
-	heard := map[string][]state.Slot{}
+	heard := map[string][]schema.Slot{}
 	for crew := range crews {
 		id, at, token := fmt.Sprint("e", crew, ":1"), rng.IntN(2), ""
 		for edit := range 3 {
@@ -51,7 +51,7 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 			sub, s := keeping(byte(at+1), r), must(codec.Decode(token))
 			sub.ID, sub.StaleOK = fmt.Sprint("e", crew, ":", edit+2), true
 			answer := camps[at].send(&s, sub)
-			if heard[id], token = answer.Slots, codec.Encode(s); answer.Pending || answer.Outcome == state.Rejected {
+			if heard[id], token = answer.Slots, codec.Encode(s); answer.Pending || answer.Outcome == schema.Rejected {
 				t.Fatalf("setup: the answer is %+v", answer)
 			}
 		}
@@ -65,7 +65,7 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 	tables, needless, untold := primary.Tables(), 0, 0
 	for id, slots := range heard {
 		row, _ := tables.Row(id)
-		switch listed, differs := tables.Notice(id, "ada").Kind.IsChange(), !state.SameSlots(row.Slots, slots); {
+		switch listed, differs := tables.Notice(id, "ada").Kind.IsChange(), !schema.SameSlots(row.Slots, slots); {
 		case listed && !differs:
 			needless++
 		case differs && !listed:

@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -74,7 +74,7 @@ func TestReplacedVoterThatNeverAnswersIsNotHeardOutForEver(t *testing.T) {
 	g := newLaptop(t)
 	g.members.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "founder", Key: keyOf("heir")}, {Name: office.Name, Key: keyOf(office.Name)}}})
 	g.inTouch()
-	replaced := NewLink(auth.Key{Name: "founder", Role: wire.Voter, Credential: state.Credential{ID: keyOf("gone")}}, &topology.Target{Addr: "old"})
+	replaced := NewLink(auth.Key{Name: "founder", Role: wire.Voter, Credential: schema.Credential{ID: keyOf("gone")}}, &topology.Target{Addr: "old"})
 	g.must(g.step(Opened{replaced}).Err)
 	g.say(replaced, wire.Hello{Self: wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old"}})
 	alive := func() { g.say(replaced, wire.Status{Hops: topology.NoRoute}) }

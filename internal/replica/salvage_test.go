@@ -11,14 +11,14 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store/storetest"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
-func archiving(n state.Minute) Submission {
+func archiving(n schema.Minute) Submission {
 	return Submission{ID: fmt.Sprint("archive:", int(n)), Body: byAdmin(booking.Request{Op: booking.Archive, Before: n})}
 }
 
@@ -120,7 +120,7 @@ func TestABaseThatARevokedVoterHasSignedIsNoProof(t *testing.T) {
 		g.pass(time.Second, nil)
 		body := cancelBody
 		if revoked {
-			body = byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}})
+			body = byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: somePrimaryKey}})
 		}
 		log.Accept("ada:1", body, time.Unix(1e9, 0))
 		part := wire.Part{PartHeader: wire.PartHeader{Base: someBase, Sealer: somePrimaryKey}}

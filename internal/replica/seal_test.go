@@ -11,7 +11,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -118,7 +118,7 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 		"an entry left off":          altered(func(b *bayou.Block) { b.Entries = b.Entries[:len(b.Entries)-1] }),
 		"another id":                 altered(func(b *bayou.Block) { b.Entries[9].ID = "x" }),
 		"another seq":                altered(func(b *bayou.Block) { b.Entries[9].Seq++ }),
-		"another result":             altered(func(b *bayou.Block) { b.Entries[9].Result = (&state.Result{Outcome: state.Conflict}).Encode() }),
+		"another result":             altered(func(b *bayou.Block) { b.Entries[9].Result = (&schema.Result{Outcome: schema.Conflict}).Encode() }),
 		"a false end of a segment":   altered(func(b *bayou.Block) { b.Seal.EndsSegment = true }),
 		"another digest at the head": wire.Commits{Block: bayou.Block{First: 1, Entries: someLog.blocks[0].Entries, Seal: someLog.blocks[0].Seal}},
 		"a laptop's certificate":     wire.Config{Sealers: [][]byte{anyLaptop.Certificates()}},

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // busyVoter has committed T-14 and some other writes. Its next ones don't commit until the test lets them.
@@ -14,7 +14,7 @@ import (
 func busyVoter(t *testing.T, committed ...Submission) (*rig, *Session) {
 	g, first := newVoterAmong(t), new(Session)
 	g.run()
-	put := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	put := booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "tender", InService: true}}
 	g.submit(new(Session), append([]Submission{sending("put", put)}, committed...)...)
 	g.pass(planEvery, nil)
 	g.held[Drafting] = true
@@ -23,7 +23,7 @@ func busyVoter(t *testing.T, committed ...Submission) (*rig, *Session) {
 	return g, first
 }
 
-func nextYear(g *rig) state.Minute { return state.MinuteOf(g.Wall().AddDate(1, 0, 0)) }
+func nextYear(g *rig) schema.Minute { return schema.MinuteOf(g.Wall().AddDate(1, 0, 0)) }
 
 func waitingCall(s *Session, subs ...Submission) *WriteCall {
 	c := callOf(s, subs...)
@@ -48,12 +48,12 @@ func TestABusyVoterReplaysNothingForThoseWhoGetFinalResults(t *testing.T) {
 	if retried := g.answer(callOf(new(Session), sending("done", cancelOfOld)))[0]; retried.Commit != 2 {
 		t.Errorf("a retry is answered with %+v", retried)
 	}
-	if n := g.db.view.Counters().Executions - before; n > 0 || !c.Offered(0) || c.accepted.writes[2].answer.Outcome != state.Rejected {
+	if n := g.db.view.Counters().Executions - before; n > 0 || !c.Offered(0) || c.accepted.writes[2].answer.Outcome != schema.Rejected {
 		t.Errorf("the view has run %d writes, and the batch records %+v", n, c.accepted.recorded())
 	}
 	g.held[Drafting] = false
 	for i, r := range g.answer(c) {
-		if want := []state.Outcome{state.Rejected, state.Booked, state.Rejected}[i]; r.Commit == 0 || r.Outcome != want {
+		if want := []schema.Outcome{schema.Rejected, schema.Booked, schema.Rejected}[i]; r.Commit == 0 || r.Outcome != want {
 			t.Errorf("%+v", r)
 		}
 	}
@@ -64,10 +64,10 @@ func TestAnAnswerFromASketchIsCorrectedIfTheClientGetsIt(t *testing.T) {
 	g, _ := busyVoter(t)
 	cursor := g.service.Cursor()
 	c := waitingCall(new(Session), sending("clash", bookingAt(nextYear(g))))
-	if r := g.answer(c)[0]; r.Commit != 0 || r.Outcome != state.Booked || c.Session.Commit != g.db.head() {
+	if r := g.answer(c)[0]; r.Commit != 0 || r.Outcome != schema.Booked || c.Session.Commit != g.db.head() {
 		t.Fatalf("it is answered with %+v, in session %+v", r, c.Session)
 	}
-	if news, _, err := g.service.Changes(c.Session, &cursor, "clash"); err != nil || len(news) != 1 || news[0].Outcome != state.Rejected {
+	if news, _, err := g.service.Changes(c.Session, &cursor, "clash"); err != nil || len(news) != 1 || news[0].Outcome != schema.Rejected {
 		t.Errorf("a stream tells %+v: %v", news, err)
 	}
 	g.held[Drafting] = false
@@ -88,7 +88,7 @@ func TestWhoeverMayNeedTheViewGetsIt(t *testing.T) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			var committed []Submission
 			if prepare == nil {
-				hold := state.HoldTerms{ID: "h", Site: "elsewhere", Resources: []string{"T-14"}, Window: state.Window{End: state.MinuteMax}}
+				hold := schema.HoldTerms{ID: "h", Site: "elsewhere", Resources: []string{"T-14"}, Window: schema.Window{End: schema.MinuteMax}}
 				committed = append(committed, sending("hold", booking.Request{Op: booking.PutHold, Hold: &hold}))
 			}
 			g, first := busyVoter(t, committed...)
@@ -96,7 +96,7 @@ func TestWhoeverMayNeedTheViewGetsIt(t *testing.T) {
 			if prepare != nil {
 				prepare(g, c, first)
 			}
-			if !g.accepts(c, 0) || c.accepted.writes[0].answer.Outcome != state.Rejected {
+			if !g.accepts(c, 0) || c.accepted.writes[0].answer.Outcome != schema.Rejected {
 				t.Errorf("it records %+v", c.accepted.recorded())
 			}
 		})

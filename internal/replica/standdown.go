@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -27,7 +28,7 @@ func (k *keeper) asks() (asks []wire.Asked) {
 	for _, h := range tables.Holds() {
 		e := k.entry(h)
 		// It answers again if the last that was awaited has been revoked since.
-		if e != nil && (e.Duty == state.MustAnswer || e.Server && h.InForce && len(booking.Awaited(tables, h)) == 0) {
+		if e != nil && (e.Duty == schema.MustAnswer || e.Server && h.InForce && len(booking.Awaited(tables, h)) == 0) {
 			asks = append(asks, wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since})
 		}
 	}
@@ -118,7 +119,7 @@ func (k *keeper) doubts(ask wire.Asked) (count int) {
 	tables := k.db.log.Tables()
 	if h := tables.Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
 		for _, o := range h.Keepers {
-			if o.Server && o.Duty != state.HasAnswered && o.IsRevoked(tables.Bars) {
+			if o.Server && o.Duty != schema.HasAnswered && o.IsRevoked(tables.Bars) {
 				count++
 			}
 		}
@@ -152,22 +153,22 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 	}
 	for _, m := range laptops {
 		key, l := k.keyOf(m.Name, credentialIn(m)), k.links.named(m.Name, k.members.roster)
-		noted := slices.ContainsFunc(k.book.Borrowers, func(b state.Keeper) bool { return b.Key == key })
-		if !noted && key != (state.Credential{}) && !k.db.log.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
-			k.book.Borrowers = append(k.book.Borrowers, state.Keeper{Name: m.Name, Key: key})
+		noted := slices.ContainsFunc(k.book.Borrowers, func(b schema.Keeper) bool { return b.Key == key })
+		if !noted && key != (schema.Credential{}) && !k.db.log.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
+			k.book.Borrowers = append(k.book.Borrowers, schema.Keeper{Name: m.Name, Key: key})
 		}
 	}
 	k.save()
 }
 
 // uncalled returns the borrowers that have not been asked since this server stopped lending. The hold may be nil.
-func (k *keeper) uncalled(h *state.Hold) []state.Keeper {
-	return slices.DeleteFunc(slices.Clone(k.book.Borrowers), func(b state.Keeper) bool {
+func (k *keeper) uncalled(h *state.Hold) []schema.Keeper {
+	return slices.DeleteFunc(slices.Clone(k.book.Borrowers), func(b schema.Keeper) bool {
 		if retired := k.isRetired(b); retired || h == nil {
 			return retired
 		}
 		e := h.Keeper(b.Name, b.Key)
-		return e != nil && (e.Server || e.Duty != state.Keeps && e.Since > k.closedAt)
+		return e != nil && (e.Server || e.Duty != schema.Keeps && e.Since > k.closedAt)
 	})
 }
 
@@ -190,23 +191,23 @@ func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 	if k.db.space != Plenty {
 		r.Keeping.Named = k.uncalled(nil)
 		for _, n := range k.backlog {
-			r.Keeping.After = append(r.Keeping.After, state.Position{Stream: uint64(n.Stream), Seq: n.Seq})
+			r.Keeping.After = append(r.Keeping.After, schema.Position{Stream: uint64(n.Stream), Seq: n.Seq})
 		}
 	} else if h := tables.Hold(ask.Hold); k.isServer() && k.hasKeepers() && k.entry(h).Server {
 		own := k.entry(h)
-		others := slices.DeleteFunc(booking.Awaited(tables, h), func(o state.Keeper) bool { return o == *own })
-		needsCall := func(o state.Keeper) bool {
-			return o.Duty == state.Keeps || o.Server && own.Duty == state.MustAnswer && !own.Back
+		others := slices.DeleteFunc(booking.Awaited(tables, h), func(o schema.Keeper) bool { return o == *own })
+		needsCall := func(o schema.Keeper) bool {
+			return o.Duty == schema.Keeps || o.Server && own.Duty == schema.MustAnswer && !own.Back
 		}
 		if uncalled := k.uncalled(h); len(uncalled) > 0 || slices.ContainsFunc(others, needsCall) {
 			r = k.act(booking.Call, h.ID, h.Version)
-			r.Keeping.Named = uncalled[:min(len(uncalled), state.KeepersNamedMax)]
+			r.Keeping.Named = uncalled[:min(len(uncalled), schema.KeepersNamedMax)]
 			return r, true
-		} else if slices.ContainsFunc(others, func(o state.Keeper) bool { return !o.Back }) {
+		} else if slices.ContainsFunc(others, func(o schema.Keeper) bool { return !o.Back }) {
 			return k.act(booking.Leave, h.ID, h.Version), k.Retiring && k.isIn()
 		}
 	}
-	if !k.isIn() || len(r.Keeping.Named) > state.KeepersNamedMax || len(r.Keeping.After) > booking.BacklogTipsMax {
+	if !k.isIn() || len(r.Keeping.Named) > schema.KeepersNamedMax || len(r.Keeping.After) > booking.BacklogTipsMax {
 		return r, false
 	}
 	if ask.Since > k.book.Answered {
@@ -229,7 +230,7 @@ func (k *keeper) act(act booking.Act, hold, version string) booking.Request {
 }
 
 func switchOf(hold, version string, inForce bool) booking.Request {
-	return booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: hold}, IfVersion: version, InForce: inForce}
+	return booking.Request{Op: booking.SwitchHold, Hold: &schema.HoldTerms{ID: hold}, IfVersion: version, InForce: inForce}
 }
 
 // changesOfList returns a write for each hold that this replica should keep and doesn't, or the other way round.
@@ -241,7 +242,7 @@ func (k *keeper) changesOfList() (writes []booking.Request) {
 		act := booking.Join
 		switch e := k.entry(h); {
 		case k.Retiring:
-			if act = booking.Leave; e == nil || e.Duty == state.MustAnswer || k.reliesUnheard() {
+			if act = booking.Leave; e == nil || e.Duty == schema.MustAnswer || k.reliesUnheard() {
 				continue
 			}
 		case h.Site != k.Self.Site || h.Always, e == nil && !k.shouldKeep(h), e != nil && !k.shouldRejoin(h, e):
@@ -255,11 +256,11 @@ func (k *keeper) changesOfList() (writes []booking.Request) {
 }
 
 // shouldRejoin is for a server that is listed only as a borrower or without its key, or that can't cover since it may have answered before its book began.
-func (k *keeper) shouldRejoin(h *state.Hold, e *state.Keeper) bool {
+func (k *keeper) shouldRejoin(h *state.Hold, e *schema.Keeper) bool {
 	if !e.Server {
 		return k.isServer() && k.shouldKeep(h)
 	}
-	return k.isServer() && (e.Key == state.Credential{} || e.Duty == state.MustAnswer && e.Since <= k.book.From)
+	return k.isServer() && (e.Key == schema.Credential{} || e.Duty == schema.MustAnswer && e.Since <= k.book.From)
 }
 
 // HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". Until it has caught up, any

@@ -5,17 +5,18 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
 // The id of a plan's step is read like any write's. The state has it at the plan's place, and this file takes the step's record from the plan's.
 
 // steps returns the records of those of a plan's steps that are wanted. The reader lends names to their reasons.
-func (r *Record) steps(reader state.Reader, wanted func(state.StepResult) bool) (steps []Record) {
+func (r *Record) steps(reader state.Reader, wanted func(schema.StepResult) bool) (steps []Record) {
 	if r.Pending && !r.forgotten {
 		return nil
 	}
-	for i, s := range (&state.Result{Effects: r.Effects}).Steps() {
+	for i, s := range (&schema.Result{Effects: r.Effects}).Steps() {
 		if !wanted(s) {
 			continue
 		}
@@ -24,9 +25,9 @@ func (r *Record) steps(reader state.Reader, wanted func(state.StepResult) bool) 
 			request = &r.Request.Steps[i].Request
 		}
 		// Its result was decoded with the plan's. What it keeps of that shows any other write with its id to be a different one.
-		step, _ := describeRequest(reader, r.Commit, bayou.Entry{Name: r.Name, ID: s.ID, Result: s.Result}, r.kept, request, new(state.Result))
+		step, _ := describeRequest(reader, r.Commit, bayou.Entry{Name: r.Name, ID: s.ID, Result: s.Result}, r.kept, request, new(schema.Result))
 		step.result, step.forgotten = r.result, r.forgotten || r.Commit == 0 && booking.MayRepeatArchived(reader, s.ID, step.Cause)
-		if step.Cause == state.CauseForgotten {
+		if step.Cause == schema.CauseForgotten {
 			step.Result = Result{ID: s.ID, Pending: true, Booking: step.Booking, Reason: forgottenReason}
 		}
 		steps = append(steps, step)
@@ -37,7 +38,7 @@ func (r *Record) steps(reader state.Reader, wanted func(state.StepResult) bool) 
 // addChosen gives the result of a plan those of the steps that have taken effect.
 func (r *Record) addChosen(reader state.Reader, alternative int) {
 	r.Alternative = alternative
-	for _, step := range r.steps(reader, func(s state.StepResult) bool { return state.OutcomeOf(s.Result) <= state.Applied }) {
+	for _, step := range r.steps(reader, func(s schema.StepResult) bool { return schema.OutcomeOf(s.Result) <= schema.Applied }) {
 		r.Steps = append(r.Steps, step.Result)
 	}
 }
@@ -47,7 +48,7 @@ func (r *Record) of(reader state.Reader, id string) Record {
 	if r.ID == id || r.ID == "" {
 		return *r
 	}
-	steps := r.steps(reader, func(s state.StepResult) bool { return s.ID == id })
+	steps := r.steps(reader, func(s schema.StepResult) bool { return s.ID == id })
 	if len(steps) == 0 || steps[0].forgotten {
 		return Record{Result: Result{ID: id, Pending: true, Reason: r.Reason}, Name: r.Name, kept: r.kept, result: r.result, forgotten: len(steps) > 0}
 	}
@@ -56,7 +57,7 @@ func (r *Record) of(reader state.Reader, id string) Record {
 
 // withPrefix returns the records of the steps whose ids have a prefix, and then that of the write if its own has.
 func (r *Record) withPrefix(reader state.Reader, prefix string) []Record {
-	records := r.steps(reader, func(s state.StepResult) bool { return strings.HasPrefix(s.ID, prefix) })
+	records := r.steps(reader, func(s schema.StepResult) bool { return strings.HasPrefix(s.ID, prefix) })
 	if strings.HasPrefix(r.ID, prefix) {
 		records = append(records, *r)
 	}

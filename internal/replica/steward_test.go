@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -18,7 +18,7 @@ func voterThatLostItsCamp(t *testing.T) *rig {
 	g := newVoterAmong(t)
 	g.run()
 	camp := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
-	hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
+	hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
 	g.submit(new(Session), Submission{ID: "put", Body: byAdmin(putOfT14)}, Submission{ID: "hold", Body: byAdmin(hold)})
 	g.run()
 	g.drop(camp)
@@ -110,7 +110,7 @@ func TestAServerCannotPoseAsAnotherCamps(t *testing.T) {
 func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 	for name, honest := range map[string]bool{"a false way": false, "a real one": true} {
 		g, log := install(t, server).switchOn(), newTestPrimary()
-		hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
+		hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
 		log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
 		log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
 		g.commit(log.commitAll()[0])
@@ -129,7 +129,7 @@ func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 // A server that waited for it would keep its camp's holds in force.
 func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
 	g, log := install(t, server).switchOn(), newTestPrimary()
-	hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
+	hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
 	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
 	log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
 	g.commit(log.commitAll()[0])

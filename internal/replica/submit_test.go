@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func TestWriteUnderAnIDWithoutItsBodyIsNotGivenThatIDsResult(t *testing.T) {
 	g, b := newLaptop(t), someLog.span(0, 3)
 	g.say(g.greeted(server), wire.Commits{Block: b})
 
-	i := slices.IndexFunc(b.Entries, func(e bayou.Entry) bool { return state.OutcomeOf(e.Result) == state.Rejected })
+	i := slices.IndexFunc(b.Entries, func(e bayou.Entry) bool { return schema.OutcomeOf(e.Result) == schema.Rejected })
 	var s Session
 	results, _, err := g.service.results(&s, g.submit(&s, Submission{ID: b.Entries[i].ID, Body: someLog.bodies[i]}))
 	if err != nil || !results[0].Pending {

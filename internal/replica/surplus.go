@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -57,7 +57,7 @@ func (r *Replica) watchSurplus() {
 	for _, l := range r.links.open {
 		voter := l.toVoter() && l.session.Answered()
 		if voter || l.key.Role == wire.Camp && l.peer == r.router.Parent() && !r.router.Lost() {
-			r.meetOtherLog("the voters", state.Credential{ID: r.surplus.last.Sealer}, r.surplus.last.Commit+1)
+			r.meetOtherLog("the voters", schema.Credential{ID: r.surplus.last.Sealer}, r.surplus.last.Commit+1)
 		}
 		if voter && !l.comparison.surplusShown {
 			l.comparison.surplusShown = true

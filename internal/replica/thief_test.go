@@ -12,14 +12,14 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
 func cancelVia(replica string) string {
-	by := state.Author{Via: state.Credential{ID: keyOf(replica)}}
+	by := schema.Author{Via: schema.Credential{ID: keyOf(replica)}}
 	return (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: by}).Encode()
 }
 
@@ -62,7 +62,7 @@ func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e41:1"}
 	old := sealed("old:1", cancel)
 	revocation := sealed("ada:1", booking.Request{
-		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: somePrimaryKey},
+		Op: booking.Revoke, By: schema.Author{Name: "ada", Rights: schema.Admin}, Revocation: schema.Revocation{Replica: somePrimaryKey},
 	})
 	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 
@@ -87,7 +87,7 @@ func TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse(t *testing.T) {
 	own := g.db.log.Own()
 	g.restart()
 	revoke := func(name string) string {
-		return byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(name), Issued: true}})
+		return byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(name), Issued: true}})
 	}
 	vouched := func(voter string, name bayou.Name, body string) *bayou.Write {
 		credentials := origintest.Notary{Name: voter, Voter: true}.Vouch(name.Stream)
@@ -168,7 +168,7 @@ func TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt(t *testing.T) {
 	n := founded(t, threeVoters)
 	primary, second, third := n.roles()
 	third.withheld, n.cuts[sitesOf(third.name, primary.name)], n.cuts[sitesOf(third.name, second.name)] = []string{"writes"}, true, true
-	revocation := state.Revocation{Replica: keyOf("stolen"), Issued: true}
+	revocation := schema.Revocation{Replica: keyOf("stolen"), Issued: true}
 	primary.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: revocation})})
 	n.run(time.Second)
 	third.say(third.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "forged:1", Body: cancelBody}})
@@ -231,7 +231,7 @@ func laptopThatHearsOfTheTheft(t *testing.T, voter *rig, ids ...string) *rig {
 	checker := origin.NewChecker(g.Proofs, self, stolenVoter, func(err error) { t.Error(err) })
 	g.say(g.greeted(server), must(checker.Check(sent)))
 	g.pass(time.Minute, nil)
-	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf("stolen"), Issued: true}}), time.Unix(1e9, 0))
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("stolen"), Issued: true}}), time.Unix(1e9, 0))
 	g.say(g.greeted(server), wire.Commits{Block: log.commitAll()[0]})
 	g.work()
 	g.restart()
@@ -283,7 +283,7 @@ func TestAnIDThatNamesItsOwnerIsNobodyElses(t *testing.T) {
 		t.Helper()
 		g.pass(time.Minute, nil)
 		rec, err := g.service.Record(new(Session), Tentative, own.ID)
-		if err != want || err == nil && (rec.By != "ada" || rec.Outcome != state.Applied || rec.Commit != commit) {
+		if err != want || err == nil && (rec.By != "ada" || rec.Outcome != schema.Applied || rec.Commit != commit) {
 			t.Errorf("%s: the id has %+v, %v", when, rec, err)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -115,12 +115,12 @@ func (n *network) submit(m *machine, lines string) {
 	var subs []Submission
 	for line := range strings.Lines(lines) {
 		words := strings.Fields(line)
-		r := booking.Request{By: state.Author{Name: "dispatcher", Rights: state.Dispatcher, Via: m.Credential}}
+		r := booking.Request{By: schema.Author{Name: "dispatcher", Rights: schema.Dispatcher, Via: m.Credential}}
 		switch about := words[2]; words[1] {
 		case "put":
-			r.Op, r.Resource = booking.Put, state.Resource{ID: about, Kind: "tender", InService: true}
+			r.Op, r.Resource = booking.Put, schema.Resource{ID: about, Kind: "tender", InService: true}
 		case "book":
-			r.Op, r.Needs = booking.Book, []booking.Need{{Resource: about, Window: state.Window{Start: 30_000_000, End: 30_000_060}}}
+			r.Op, r.Needs = booking.Book, []booking.Need{{Resource: about, Window: schema.Window{Start: 30_000_000, End: 30_000_060}}}
 		case "cancel":
 			r.Op, r.Booking = booking.Cancel, about
 		}

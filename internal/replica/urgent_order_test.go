@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestAnUrgentWriteQueuesForAnOutageThatKeepsItFromAUnit(t *testing.T) {
-	outage := booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{Start: 60, End: 120}}
+	outage := booking.Request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T-14"}, Window: schema.Window{Start: 60, End: 120}}
 	for _, keep := range []bool{false, true} {
 		g, book := laptopAfter(t).early(), bookingAt(60)
 		book.Keep, book.Needs[0].Else = keep, []booking.Fallback{{Shift: 600}}

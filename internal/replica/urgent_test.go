@@ -10,13 +10,14 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 var (
-	putOfT14    = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
-	bookingT14  = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
-	holdOfT14   = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: self.Site, Resources: []string{"T-14"}, Window: state.Window{End: 1000}, Always: true}}
+	putOfT14    = booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	bookingT14  = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 60, End: 120}}}}
+	holdOfT14   = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: self.Site, Resources: []string{"T-14"}, Window: schema.Window{End: 1000}, Always: true}}
 	cancelOfOld = booking.Request{Op: booking.Cancel, Booking: "old"}
 )
 
@@ -29,7 +30,7 @@ func (g *rig) early() *rig {
 }
 
 func byAdmin(r booking.Request) string {
-	r.By = state.Author{Name: "ada", Rights: state.Admin}
+	r.By = schema.Author{Name: "ada", Rights: schema.Admin}
 	return r.Encode()
 }
 
@@ -56,7 +57,7 @@ func laptopAfter(t *testing.T, committed ...booking.Request) *rig {
 }
 
 // hurry sends an urgent write, and gives the primary its express copy and then all that waits. It returns the result, and whether that came ahead.
-func (g *returning) hurry(s *Session, sub Submission) (got state.Result, ahead bool) {
+func (g *returning) hurry(s *Session, sub Submission) (got schema.Result, ahead bool) {
 	a := g.submit(s, sub)
 	if a.queued != "" {
 		g.t.Fatalf("it queues, since %s", a.queued)
@@ -73,18 +74,18 @@ func (g *returning) hurry(s *Session, sub Submission) (got state.Result, ahead b
 func TestAnUrgentBookWaitsForItsBacklogOnlyIfItWouldBeRejected(t *testing.T) {
 	type writes = []booking.Request
 	wanting := func(n booking.Need, divert ...string) booking.Request {
-		n.Window = state.Window{Start: 60, End: 120}
+		n.Window = schema.Window{Start: 60, End: 120}
 		return booking.Request{Op: booking.Book, Needs: []booking.Need{n}, Divert: divert}
 	}
 	var (
-		putOfT15 = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-15", Kind: "tender", InService: true}}
-		held     = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: state.Window{End: 1000}, Always: true}}
-		released = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far"}}
-		down     = booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 1000}}
+		putOfT15 = booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-15", Kind: "tender", InService: true}}
+		held     = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}, Always: true}}
+		released = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far"}}
+		down     = booking.Request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T-14"}, Window: schema.Window{End: 1000}}
 		up       = booking.Request{Op: booking.Cancel, Booking: down.Op.String()}
-		moved    = booking.Request{Op: booking.Move, Resource: state.Resource{ID: "T-14", At: state.PointAt(10, 10)}}
+		moved    = booking.Request{Op: booking.Move, Resource: schema.Resource{ID: "T-14", At: geo.PointAt(10, 10)}}
 		nearIt   = booking.Need{Resource: "T-15", Else: []booking.Fallback{{Kind: "tender", WithinM: 1000}}}
-		farT15   = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-15", Kind: "tender", At: moved.Resource.At}}
+		farT15   = booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-15", Kind: "tender", At: moved.Resource.At}}
 		either   = booking.Need{Resource: "T-14", Else: []booking.Fallback{{Resource: "T-15"}}}
 	)
 	for name, c := range map[string]struct {
@@ -120,7 +121,7 @@ func TestAnUrgentBookWaitsForItsBacklogOnlyIfItWouldBeRejected(t *testing.T) {
 			for _, r := range c.waiting {
 				g.submit(new(Session), named(r))
 			}
-			if got, ahead := g.hurry(new(Session), urgently("new", c.urgent)); got.Outcome != state.Booked || ahead == c.waits {
+			if got, ahead := g.hurry(new(Session), urgently("new", c.urgent)); got.Outcome != schema.Booked || ahead == c.waits {
 				t.Errorf("its result is %+v, and has come ahead: %t", got, ahead)
 			}
 		})
@@ -131,7 +132,7 @@ func TestAnUrgentBookWaitsForItsBacklogOnlyIfItWouldBeRejected(t *testing.T) {
 func TestAnUrgentBookThatItsCampHasRejectedTooIsFinalAtOnce(t *testing.T) {
 	g := newReturning(t, sending("old:1", bookingT14), sending("old:2", bookingAt(600)))
 	g.submit(new(Session), sending("cancel", booking.Request{Op: booking.Cancel, Booking: "old:2"}))
-	if got, ahead := g.hurry(new(Session), urgently("new", bookingT14)); got.Outcome != state.Rejected || !ahead {
+	if got, ahead := g.hurry(new(Session), urgently("new", bookingT14)); got.Outcome != schema.Rejected || !ahead {
 		t.Errorf("its result is %+v, and has come ahead: %t", got, ahead)
 	}
 }
@@ -142,14 +143,14 @@ func TestAnUrgentBookNeedsNoView(t *testing.T) {
 		g := newReturning(t)
 		g.held[Replaying] = true
 		for i := range 8000 {
-			g.db.log.Accept(fmt.Sprint("own:", i), byAdmin(bookingAt(state.Minute(600+60*i))), g.Wall())
+			g.db.log.Accept(fmt.Sprint("own:", i), byAdmin(bookingAt(schema.Minute(600+60*i))), g.Wall())
 		}
-		g.db.log.Accept("put", byAdmin(booking.Request{Op: booking.Put, Resource: state.Resource{ID: "t-14", Kind: "tender", InService: !broken}}), g.Wall())
+		g.db.log.Accept("put", byAdmin(booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "t-14", Kind: "tender", InService: !broken}}), g.Wall())
 		g.pass(time.Second, nil)
 		a := g.submit(new(Session), urgently("new", bookingT14))
 		if a.writes[0].offered() {
 			t.Fatal("setup: the view is ready")
-		} else if broken != strings.Contains(a.queued, "out of service") || !broken && g.deliver(a.express)["new"].Outcome != state.Booked {
+		} else if broken != strings.Contains(a.queued, "out of service") || !broken && g.deliver(a.express)["new"].Outcome != schema.Booked {
 			t.Errorf("if its unit is broken (%t), the reason to queue is %q", broken, a.queued)
 		}
 	}
@@ -165,7 +166,7 @@ func TestAnExpressCopyHasTheCoverOfTheFirstCopyEvenIfItIsPending(t *testing.T) {
 	}
 	sub.Urgent = true
 	again := g.submit(&Session{Commit: 900}, sub)
-	if got := g.deliver(again.express)[coverableID]; again.writes[0].offered() || got.By == "" || got.Outcome != state.Booked {
+	if got := g.deliver(again.express)[coverableID]; again.writes[0].offered() || got.By == "" || got.Outcome != schema.Booked {
 		t.Errorf("the retry is answered %+v, and its express copy gets %+v", again.writes[0].answer, got)
 	}
 }
@@ -217,8 +218,8 @@ func (g *returning) catchUp() {
 	g.missed = nil
 }
 
-func bookingAt(start state.Minute) booking.Request {
-	return booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}}}
+func bookingAt(start schema.Minute) booking.Request {
+	return booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 60}}}}
 }
 
 func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
@@ -249,7 +250,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 			s.Saw(900)
 			sub := urgently("new", bookingT14)
 			sub.StaleOK = staleOK
-			if got, ahead := g.hurry(s, sub); got.Outcome != state.Booked || ahead == c.waits {
+			if got, ahead := g.hurry(s, sub); got.Outcome != schema.Booked || ahead == c.waits {
 				t.Errorf("behind %s, with stale=ok %t, its result is %+v, and has come ahead: %t", name, staleOK, got, ahead)
 			}
 		}
@@ -257,12 +258,12 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 }
 
 // deliver gives the primary one of the laptop's writes, and returns the results that it then commits.
-func (g *returning) deliver(name bayou.Name) map[string]state.Result {
+func (g *returning) deliver(name bayou.Name) map[string]schema.Result {
 	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
-	results := map[string]state.Result{}
+	results := map[string]schema.Result{}
 	for b, err := range g.primary.draft.Take(beforeAllSlots).Execute() {
 		for _, e := range must(g.primary.Commit(must(b, err))).Entries {
-			var r state.Result
+			var r schema.Result
 			g.must(r.Decode(e.Result))
 			results[e.ID] = r
 		}
@@ -274,7 +275,7 @@ func (g *returning) deliver(name bayou.Name) map[string]state.Result {
 func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.T) {
 	type subs = []Submission
 	byCrew := func(name, id string, r booking.Request) Submission {
-		return Submission{ID: id, Body: by(name, state.Crew, r)}
+		return Submission{ID: id, Body: by(name, schema.Crew, r)}
 	}
 	wanting := func(resource string, fallback booking.Fallback) booking.Request {
 		r := bookingAt(60)
@@ -284,11 +285,11 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 	var (
 		made, elsewhere = subs{sending("old", bookingT14)}, subs{sending("old", bookingAt(600))}
 		moved, cancel   = subs{sending("amend", amendOf("old", 60))}, sending("cancel", cancelOfOld)
-		putOfT15        = sending("T-15", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-15", Kind: "tender", InService: true}})
-		retired         = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender"}}
-		down            = booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 1000}}
-		held            = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
-		released        = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far"}}
+		putOfT15        = sending("T-15", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-15", Kind: "tender", InService: true}})
+		retired         = booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "tender"}}
+		down            = booking.Request{Op: booking.OutOfService, Resource: schema.Resource{ID: "T-14"}, Window: schema.Window{End: 1000}}
+		held            = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
+		released        = booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "far"}}
 		divert          = booking.Request{Op: booking.Book, Needs: bookingAt(10).Needs, Divert: []string{"old"}}
 		inT15           = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-15", Window: bookingT14.Needs[0].Window}}}
 		search          = booking.Fallback{Kind: "tender", WithinM: 1000}
@@ -338,19 +339,19 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 			if g.deliver(waiting); c.clashes {
 				return
 			}
-			if got := g.deliver(ticket.writes[0].copy)["new"]; got.Outcome != state.Booked || got.Slots()[0].Resource != "T-14" {
+			if got := g.deliver(ticket.writes[0].copy)["new"]; got.Outcome != schema.Booked || got.Slots()[0].Resource != "T-14" {
 				t.Errorf("after the waiting write its result is %+v", got)
 			}
 		})
 	}
 }
 
-func by(name string, rights state.Rights, r booking.Request) string {
-	r.By = state.Author{Name: name, Rights: rights}
+func by(name string, rights schema.Rights, r booking.Request) string {
+	r.By = schema.Author{Name: name, Rights: rights}
 	return r.Encode()
 }
 
-func amendOf(id string, start state.Minute) booking.Request {
+func amendOf(id string, start schema.Minute) booking.Request {
 	r := bookingAt(start)
 	r.Op, r.Booking, r.Accepted = booking.Amend, id, uint32(beforeAllSlots.Unix())
 	return r
@@ -454,7 +455,7 @@ func TestTheIndexOfABacklogCostsAnIdleTickNothing(t *testing.T) {
 // A receipt has turned the first copy away, so the view finds its id free again.
 func TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered(t *testing.T) {
 	hold, squat := holdOfT14, bookingAt(2000)
-	hold.Secret, squat.By = "sixteen bytes...", state.Author{Name: "mallory", Rights: state.Crew}
+	hold.Secret, squat.By = "sixteen bytes...", schema.Author{Name: "mallory", Rights: schema.Crew}
 	for _, c := range []struct{ urgent, behind bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		g, sub := newReturning(t, sending("hold", hold)), sending("ada.x:2", bookingT14)
 		first := g.submit(&Session{Commit: 900}, sub).writes[0].copy

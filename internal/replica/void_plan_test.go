@@ -6,15 +6,15 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestAPlanIsTakenAgainWhileARevokedReplicasCopyWaits(t *testing.T) {
 	g, log := newLaptop(t), newTestPrimary()
-	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(thief.Name)}}), time.Unix(1e9, 0))
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(thief.Name)}}), time.Unix(1e9, 0))
 	g.commit(log.commitAll()[0])
 	plan := booking.Request{
-		Op: booking.Plan, Conditions: []string{""}, By: state.Author{Name: "e41", Via: certified(thief).Credential},
+		Op: booking.Plan, Conditions: []string{""}, By: schema.Author{Name: "e41", Via: certified(thief).Credential},
 		Steps: []booking.Step{{ID: "e41:2", Request: booking.Request{Op: booking.Book, Needs: hourOfT14(1)}}},
 	}
 	void := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: 1}, ID: "e41:1", Body: plan.Encode()}

@@ -15,7 +15,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/long"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/trust"
@@ -224,7 +224,7 @@ func TestRestoredVoterTakesNoSealsThatAVoterMadeAfterItsRevocation(t *testing.T)
 	g.beginForce("")
 	g.pass(time.Second, nil)
 	l := g.say(g.greeted(server), sealed("ada:1", booking.Request{
-		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: somePrimaryKey},
+		Op: booking.Revoke, By: schema.Author{Name: "ada", Rights: schema.Admin}, Revocation: schema.Revocation{Replica: somePrimaryKey},
 	}))
 	if err := g.deliver(l, sealed("forged:1", booking.Request{Op: booking.Cancel, Booking: "e41:1"})); !errors.Is(err, auth.ErrForged) || g.db.head() != 1 {
 		t.Errorf("got %v at commit %d", err, g.db.head())

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -174,11 +175,11 @@ func (c *WriteCall) End(err error) ([]Result, error) {
 		if c.stale {
 			r.CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
 		}
-		if r.Commit == 0 && !r.Archived && (r.Pending || r.Outcome != state.Conflict) {
+		if r.Commit == 0 && !r.Archived && (r.Pending || r.Outcome != schema.Conflict) {
 			r.Ticket = string(a.writes[i].ticket)
 		}
 	}
-	if a.express != (bayou.Name{}) && c.results[0].Commit != 0 && c.results[0].Outcome != state.Conflict {
+	if a.express != (bayou.Name{}) && c.results[0].Commit != 0 && c.results[0].Outcome != schema.Conflict {
 		c.Session.Writes = c.before // the ordinary copy will change nothing, and a read elsewhere must not wait for it
 	}
 	c.Session.Keep(len(c.results), func(i int) (string, booking.Ticket) { return c.results[i].ID, booking.Ticket(c.results[i].Ticket) })

@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // An Edit names the answer to one of the session's waiting edits of a booking. A replica that lacks that edit can then
@@ -58,7 +58,7 @@ func (s *Session) packEdits() (b []byte) {
 }
 
 func (s *Session) unpackEdits(b []byte) bool {
-	in := state.ReadRow(string(b))
+	in := schema.ReadRow(string(b))
 	s.Edits = slices.Grow(s.Edits, min(len(b)/6, editsMax))
 	for in.Rest() != "" && len(s.Writes) > 0 && len(s.Edits) < editsMax {
 		e := Edit{About: binary.BigEndian.Uint32([]byte{in.Byte(), in.Byte(), in.Byte(), in.Byte()})}

@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // Clients have saved tokens of the first version, which releases before 0.3.0 gave. After the cluster tag, such a token has
@@ -33,9 +33,9 @@ const (
 // decodeFirst reads such a token. The edits of those releases are ordered by their streams and
 // numbers, or by their place in a numbering. So each of those becomes a line.
 func decodeFirst(b []byte, extended bool) (s Session, err error) {
-	in, sections := state.ReadRow(string(b)), state.ReadRow("")
+	in, sections := schema.ReadRow(string(b)), schema.ReadRow("")
 	if extended {
-		sections = state.ReadRow(in.Text())
+		sections = schema.ReadRow(in.Text())
 	}
 	if sections.Rest() == "o" { // it only repeats writes that another token has given up on
 		return s, nil

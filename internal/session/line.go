@@ -7,27 +7,27 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Line orders a session's edits where their ids don't. Counters order the edits of one CLIENT, so the epoch need
 // rise only when the CLIENT changes. A session begins a line with its first edit, and keeps it while it has writes that may
 // be waiting. It has several after a join, and each edit then records them all.
 type Line struct {
-	state.Line        // of its last edit
-	Client     uint32 // the hash of that edit's CLIENT, or zero if it had several last edits
+	schema.Line        // of its last edit
+	Client      uint32 // the hash of that edit's CLIENT, or zero if it had several last edits
 }
 
 // epochMax leaves room to count on from any epoch that a token gives.
 const epochMax = 1 << 62
 
-func clientHash(id string) uint32 { return max(uint32(xxhash.Sum64String(state.ClientOf(id))), 1) }
+func clientHash(id string) uint32 { return max(uint32(xxhash.Sum64String(schema.ClientOf(id))), 1) }
 
 // Place returns the lines and epochs that put a new edit after all the session's earlier ones.
 //
 // A client that sends an edit again may say which session it first sent it in. The edit then gets the place that it had
 // there, and comes before all edits on the lines that have been begun since.
-func (s *Session) Place(id string, first *Session, newLine func() uint64) (place []state.Line) {
+func (s *Session) Place(id string, first *Session, newLine func() uint64) (place []schema.Line) {
 	client, from := clientHash(id), s
 	if first != nil {
 		from = first
@@ -41,18 +41,18 @@ func (s *Session) Place(id string, first *Session, newLine func() uint64) (place
 	if first != nil {
 		for _, l := range s.Lines {
 			if indexOf(first.Lines, l.ID) < 0 && !booking.IsAfterOld(l.Line) {
-				place = append(place, state.Line{ID: l.ID})
+				place = append(place, schema.Line{ID: l.ID})
 			}
 		}
 	}
-	if !slices.ContainsFunc(place, func(l state.Line) bool { return !booking.IsAfterOld(l) }) {
-		place = append(place, state.Line{ID: newLine(), Epoch: 1})
+	if !slices.ContainsFunc(place, func(l schema.Line) bool { return !booking.IsAfterOld(l) }) {
+		place = append(place, schema.Line{ID: newLine(), Epoch: 1})
 	}
 	return place[max(len(place)-booking.LinesMax, 0):]
 }
 
 // Edited adds an edit that has this place, so that the session's later edits come after it.
-func (s *Session) Edited(id string, place []state.Line) {
+func (s *Session) Edited(id string, place []schema.Line) {
 	client := clientHash(id)
 	for _, l := range place {
 		s.joinLine(Line{l, client})

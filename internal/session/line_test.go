@@ -9,14 +9,14 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func dice() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
 type edit struct {
 	id    string
-	place []state.Line
+	place []schema.Line
 }
 
 func (s *Session) edit(id string, first *Session, random *rand.Rand) edit {
@@ -27,8 +27,8 @@ func (s *Session) edit(id string, first *Session, random *rand.Rand) edit {
 
 // precedes is the order of two edits with different CLIENTs.
 func (x edit) precedes(y edit) bool {
-	return slices.ContainsFunc(x.place, func(a state.Line) bool {
-		return !booking.IsAfterOld(a) && slices.ContainsFunc(y.place, func(b state.Line) bool { return a.ID == b.ID && a.Epoch < b.Epoch })
+	return slices.ContainsFunc(x.place, func(a schema.Line) bool {
+		return !booking.IsAfterOld(a) && slices.ContainsFunc(y.place, func(b schema.Line) bool { return a.ID == b.ID && a.Epoch < b.Epoch })
 	})
 }
 
@@ -46,7 +46,7 @@ func TestAnEditFollowsAllThatItsTokensHadAndPrecedesNone(t *testing.T) {
 			s, earlier := joined(t, a.Session, b.Session), slices.Concat(a.edits, b.edits)
 			e := s.edit(fmt.Sprint([]string{"a:", "b:", "c:", "uuid-"}[random.IntN(4)], n+1), nil, random)
 			for _, x := range earlier {
-				if state.ClientOf(x.id) != state.ClientOf(e.id) && (!x.precedes(e) || e.precedes(x)) {
+				if schema.ClientOf(x.id) != schema.ClientOf(e.id) && (!x.precedes(e) || e.precedes(x)) {
 					t.Fatalf("round %d: %v is not after %v", round, e, x)
 				}
 			}

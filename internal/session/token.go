@@ -15,7 +15,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A token is unpadded base64url of
@@ -134,7 +134,7 @@ func (s *Session) encode() []byte {
 		b.Tickets = make([]byte, 0, len(s.Tickets)*(len(s.Tickets[0].Ticket)+ticketOverhead))
 	}
 	for _, t := range s.Tickets {
-		b.Tickets = state.AppendText(binary.AppendUvarint(binary.BigEndian.AppendUint16(b.Tickets, t.Tag), s.Clock-t.Stamp), string(t.Ticket))
+		b.Tickets = schema.AppendText(binary.AppendUvarint(binary.BigEndian.AppendUint16(b.Tickets, t.Tag), s.Clock-t.Stamp), string(t.Ticket))
 	}
 	encoded, err := cbor.Marshal(&b)
 	if err != nil {
@@ -228,9 +228,9 @@ func decodeBody(encoded []byte) (Session, error) {
 	}
 	s := Session{Commit: b.Commit, Writes: writes, Early: Early{b.EarlyCommit, early}, Overflowed: b.Overflowed, GivenUp: givenUp, Clock: b.Clock}
 	for _, l := range b.Lines {
-		s.Lines = append(s.Lines, Line{state.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
+		s.Lines = append(s.Lines, Line{schema.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
 	}
-	in := state.ReadRow(string(b.Tickets))
+	in := schema.ReadRow(string(b.Tickets))
 	for s.Tickets = slices.Grow(s.Tickets, len(b.Tickets)/ticketBytesMin); in.Rest() != ""; {
 		tag, age, ticket := uint16(in.Byte())<<8|uint16(in.Byte()), in.Uint64(), in.Text()
 		in.Require(age <= b.Clock && ticket != "")

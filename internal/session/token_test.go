@@ -11,7 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 var codec = NewCodec("ours")
@@ -53,7 +53,7 @@ func streams(n int) (names []bayou.Name) {
 func TestATokenCarriesAllOfASession(t *testing.T) {
 	s := Session{
 		Commit: 9, Writes: []bayou.Name{at(1, 5)}, Early: Early{900, []bayou.Name{at(1, 4)}}, Overflowed: true, GivenUp: []bayou.Name{at(2, 1)},
-		Lines: []Line{{state.Line{ID: 1 << 63, Epoch: 3}, 77}},
+		Lines: []Line{{schema.Line{ID: 1 << 63, Epoch: 3}, 77}},
 	}
 	s.Answered("ana", "a:1", at(1, 3))
 	give(&s, covered, 1, 2)
@@ -142,7 +142,7 @@ func TestALongSessionAsksNoLessThanItNeeds(t *testing.T) {
 				s.Early = Early{2e6, streams(early)}
 			}
 			for i := range booking.LinesMax {
-				s.Edited("", []state.Line{{ID: ^uint64(i), Epoch: 1}})
+				s.Edited("", []schema.Line{{ID: ^uint64(i), Epoch: 1}})
 			}
 			give(&s, covered, 1, 100)
 			sent, got := s.Clone(), joined(t, s)
@@ -179,7 +179,7 @@ func FuzzToken(f *testing.F) {
 
 // A busy session sends the answers to about six requests, which differ in their last tickets.
 func BenchmarkDecodeOverlapping(b *testing.B) {
-	s := Session{Commit: 1 << 20, Lines: []Line{{state.Line{ID: 1 << 60, Epoch: 3}, 1 << 30}}}
+	s := Session{Commit: 1 << 20, Lines: []Line{{schema.Line{ID: 1 << 60, Epoch: 3}, 1 << 30}}}
 	write := func(s *Session, n int) {
 		name := bayou.Name{Stream: 7, Seq: uint64(n + 1)}
 		s.Wrote(name)

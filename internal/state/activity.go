@@ -3,6 +3,8 @@ package state
 import (
 	"math"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -20,7 +22,7 @@ type Activity struct {
 
 type downtime struct {
 	resourceNumber
-	Window
+	schema.Window
 }
 
 // Activity implements Reader.

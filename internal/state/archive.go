@@ -8,6 +8,8 @@ import (
 	"sort"
 	"strings"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -15,12 +17,9 @@ import (
 // replica that has forgotten that time can still apply every later commit. The effect itself drops
 // nothing: a replica forgets by starting from a base (base.go), and voters never do.
 
-// Archive closes the time before a minute. It uses Before, and does nothing until it is committed.
-const Archive EffectKind = 14
-
 // A Season is the last archive: the minute at which open time begins, and the commit that said so.
 type Season struct {
-	Before Minute
+	Before schema.Minute
 	Commit uint64
 	ID     string // of that write
 }
@@ -28,14 +27,14 @@ type Season struct {
 // Season implements Reader.
 func (v *view) Season() Season { return v.season }
 
-func (v *view) archive(c *change, e *Effect) {
+func (v *view) archive(c *change, e *schema.Effect) {
 	if _, overlaid := v.rows.(*Overlay); !overlaid {
 		v.season = Season{max(v.season.Before, e.Before), uint64(v.rows.record(c.key).order), strings.Clone(c.id)}
 	}
 }
 
 // Archives reports whether a booking holds slots, and all of them ended before the season began.
-func (s Season) Archives(slots []Slot) bool {
+func (s Season) Archives(slots []schema.Slot) bool {
 	for _, slot := range slots {
 		if slot.End > s.Before {
 			return false
@@ -62,7 +61,7 @@ func (v *view) Forgot(id string) Likelihood { return v.forgotten.has(id) }
 // standInForForgotten gives a record to an id that a duplicate or a conflict shows to be taken. Its
 // commit is not known, so it gets that of the base, where the log has another id.
 func (t *Tables) standInForForgotten(c *change) {
-	if c.Outcome.Repeats() && !c.isForeign() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
+	if c.Outcome.Repeats() && !c.IsForeign() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
 		t.setRecord(c.key, record{order: uint32(t.Base()), bits: known})
 	}
 }
@@ -89,7 +88,7 @@ const (
 
 // numberOf returns a hash of an id, in which a client's counters follow one another.
 func numberOf(id string) (number uint64, counted bool) {
-	if client, counter, ok := splitID(id); ok {
+	if client, counter, ok := schema.SplitID(id); ok {
 		return ^xxhash.Sum64String(client) + uint64(counter), true
 	}
 	return xxhash.Sum64String(id), false
@@ -175,7 +174,7 @@ func (t *tape) season(s *Tables) {
 	if t.text(&row); !t.loading {
 		return
 	}
-	in := ReadRow(row)
+	in := schema.ReadRow(row)
 	for in.Rest() != "" {
 		first := at + in.Uint64()
 		at = first + in.Uint64()

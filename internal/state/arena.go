@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 	"unsafe"
+
+	"emberline/internal/mem"
 )
 
 // An arena hands out small blocks of memory that the garbage collector need not look at. They are cut from slabs,
@@ -105,8 +107,8 @@ func (a *arena) grow() {
 	if n == 1<<31/slabGrains-1 {
 		panic("state: out of addresses") // at 8 GiB, which is some 250 million live bookings
 	}
-	extend(&a.slabs, n+1)
-	extend(&a.states, n+1)
+	mem.Extend(&a.slabs, n+1)
+	mem.Extend(&a.states, n+1)
 	a.slabs[n], a.states[n], a.inUse, a.top = new(slab), slabState{owned: true}, a.inUse+1, max(address(n)*slabGrains, 1)
 	a.left = slabGrains - int(a.top%slabGrains)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"testing"
+
+	"emberline/internal/expect"
 )
 
 func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
@@ -34,9 +36,9 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 		"after a restart": func(c *churn) {
 			var file bytes.Buffer
 			err := c.tables.WriteCheckpoint(&file)
-			equal(t, "error", err, nil)
+			expect.Equal(t, "error", err, nil)
 			c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, Shelving{Eager: true})
-			equal(t, "error", err, nil)
+			expect.Equal(t, "error", err, nil)
 			rest(c)
 		},
 	} {
@@ -45,9 +47,9 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 		before := deadInMemory(c.tables)
 		c.tables.PaceShelving(true)
 		c.run(t, flood, flood/5)
-		equal(t, name+": the flood has left its dead records in memory", deadInMemory(c.tables) > before+flood/2, true)
+		expect.Equal(t, name+": the flood has left its dead records in memory", deadInMemory(c.tables) > before+flood/2, true)
 		end(c)
-		equal(t, name+": dead records in memory", deadInMemory(c.tables), 0)
+		expect.Equal(t, name+": dead records in memory", deadInMemory(c.tables), 0)
 		c.check(t, c.tables)
 	}
 }

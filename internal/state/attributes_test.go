@@ -3,30 +3,33 @@ package state
 import (
 	"fmt"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 func TestAPutWithAttributesIsAppliedWithoutATrial(t *testing.T) {
-	s, gallons := New(), AttributesOf(map[string]string{"gallons": "3000"})
-	commit(t, s, put("T"), Effect{Kind: PutAttributes, Of: "T", Note: string(gallons)})
+	s, gallons := New(), schema.AttributesOf(map[string]string{"gallons": "3000"})
+	commit(t, s, put("T"), schema.Effect{Kind: schema.PutAttributes, Of: "T", Note: string(gallons)})
 	r, _, _ := s.Resource("T")
-	equal(t, "attributes", r.Attributes, gallons)
-	equal(t, "tried on an overlay", s.trial != nil, false)
-	for _, wrong := range []Effect{{Kind: PutAttributes, Of: "V", Note: string(gallons)}, {Kind: PutAttributes, Of: "U", Note: "\x09"}} {
+	expect.Equal(t, "attributes", r.Attributes, gallons)
+	expect.Equal(t, "tried on an overlay", s.trial != nil, false)
+	for _, wrong := range []schema.Effect{{Kind: schema.PutAttributes, Of: "V", Note: string(gallons)}, {Kind: schema.PutAttributes, Of: "U", Note: "\x09"}} {
 		_, err := apply(s, resultOf(put("U"), wrong))
 		_, _, known := s.Resource("U")
-		equal(t, "refused, and nothing changed", err != nil && !known, true)
+		expect.Equal(t, "refused, and nothing changed", err != nil && !known, true)
 	}
 }
 
 // A move doesn't state the attributes, which a missing commit may have changed.
 func TestAResourceAheadOfTheLogIsFinalOnlyWithItsAttributes(t *testing.T) {
 	o := withOneBooking(t)
-	gallons := Effect{Kind: PutAttributes, Of: "T", Note: string(AttributesOf(map[string]string{"gallons": "3000"}))}
-	expect := func(commit uint64, want bool, effects ...Effect) {
+	gallons := schema.Effect{Kind: schema.PutAttributes, Of: "T", Note: string(schema.AttributesOf(map[string]string{"gallons": "3000"}))}
+	expect := func(commit uint64, want bool, effects ...schema.Effect) {
 		t.Helper()
-		equal(t, "applied", o.ApplyEarly(commit, commit, 1, fmt.Sprint("e:", commit), resultOf(effects...)), true)
+		expect.Equal(t, "applied", o.ApplyEarly(commit, commit, 1, fmt.Sprint("e:", commit), resultOf(effects...)), true)
 		_, tentative, _ := o.Resource("T")
-		equal(t, fmt.Sprint("tentative after commit ", commit), tentative, want)
+		expect.Equal(t, fmt.Sprint("tentative after commit ", commit), tentative, want)
 	}
 	expect(80, true, put("T"))
 	expect(70, true, put("T"), gallons)

@@ -10,6 +10,9 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 var rewriteBase = flag.Bool("rewrite-base", false, "make testdata/base-3.pem anew; only until the format has been released")
@@ -24,16 +27,18 @@ func rowsOf(s *Tables) (rows []string) {
 func loaded(t *testing.T, rows []string) *Tables {
 	t.Helper()
 	s, err := LoadBase(slices.Values(rows), Shelving{})
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	return s
 }
 
 // closedSeason has one of everything, and is archived before minute 100.
 func closedSeason(t *testing.T, s *Tables) *Tables {
-	slot := func(start, end Minute) Slot { return Slot{Resource: "T", Window: Window{start, end}} }
-	lost := func(was Slot) []Effect {
-		n := Notice{Kind: Lost, Cause: CauseHeld, Answers: []Answer{{Own: true, OfBook: true, Doubtful: true, Slots: []Slot{was}}}}
-		return []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true}, {Kind: PutNotice, Notice: n}}
+	slot := func(start, end schema.Minute) schema.Slot {
+		return schema.Slot{Resource: "T", Window: schema.Window{Start: start, End: end}}
+	}
+	lost := func(was schema.Slot) []schema.Effect {
+		n := schema.Notice{Kind: schema.Lost, Cause: schema.CauseHeld, Answers: []schema.Answer{{Own: true, OfBook: true, Doubtful: true, Slots: []schema.Slot{was}}}}
+		return []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusRefused, Changed: true}, {Kind: schema.PutNotice, Notice: n}}
 	}
 	straddling := book(slot(60, 70), slot(90, 120))
 	straddling.Crew = "E"
@@ -44,17 +49,17 @@ func closedSeason(t *testing.T, s *Tables) *Tables {
 	commit(t, s, edit("w:4", slot(200, 260))) // w:5 is the version of w:4
 	commit(t, s, lost(slot(300, 360))...)
 	commit(t, s, lost(slot(0, 10))...) // w:7 is past
-	commit(t, s, Effect{Kind: OpenWindow, Slots: []Slot{slot(250, 400)}, Note: "brakes"})
-	commit(t, s, Effect{Kind: PutHold, Hold: &HoldTerms{ID: "h", Site: "camp", Resources: []string{"T"}, Window: Window{500, 600}}})
-	commit(t, s, Effect{Kind: AddRevocation, Revocation: Revocation{Name: "x", Before: 5}})
-	commit(t, s, Effect{Kind: AddFence, Fence: Fence{theTender, []Position{{7, 300}}}})
-	commit(t, s, Effect{Kind: Archive, Before: 100})
+	commit(t, s, schema.Effect{Kind: schema.OpenWindow, Slots: []schema.Slot{slot(250, 400)}, Note: "brakes"})
+	commit(t, s, schema.Effect{Kind: schema.PutHold, Hold: &schema.HoldTerms{ID: "h", Site: "camp", Resources: []string{"T"}, Window: schema.Window{Start: 500, End: 600}}})
+	commit(t, s, schema.Effect{Kind: schema.AddRevocation, Revocation: schema.Revocation{Name: "x", Before: 5}})
+	commit(t, s, schema.Effect{Kind: schema.AddFence, Fence: schema.Fence{Target: theTender, UpTo: []schema.Position{{Stream: 7, Seq: 300}}}})
+	commit(t, s, schema.Effect{Kind: schema.Archive, Before: 100})
 	return s
 }
 
 // openChanges returns what a list shows of the changes in open time. An old base doesn't name their answers.
 func openChanges(s *Tables) []Change {
-	list := s.Changes(Filter{Window: Window{100, MinuteMax}}, 0, Cursor{}, 10).Changes
+	list := s.Changes(Filter{Window: schema.Window{Start: 100, End: schema.MinuteMax}}, 0, Cursor{}, 10).Changes
 	for i := range list {
 		list[i].Answers = nil
 	}
@@ -66,26 +71,26 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 	for _, id := range []string{"w:3", "w:4"} {
 		b, _ := got.Booking(id)
 		want, _ := whole.Booking(id)
-		equal(t, id, b, want)
+		expect.Equal(t, id, b, want)
 	}
 	for _, id := range []string{"w:2", "w:7"} {
 		_, known := got.Lookup(id)
-		equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
+		expect.Equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
 	}
-	equal(t, "changes", openChanges(got), openChanges(whole))
-	equal(t, "how many", len(openChanges(got)), 2)
-	equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&Author{Name: "x"}), got.Passed(1)},
-		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), CauseTokenRevoked, whole.Passed(1)})
-	superseded, _ := got.Superseded(theTender, "ana", "other", []Line{{7, 1}})
-	equal(t, "a write is superseded", superseded != 0, true)
-	equal(t, "a new id", got.Forgot("w:13"), No)
+	expect.Equal(t, "changes", openChanges(got), openChanges(whole))
+	expect.Equal(t, "how many", len(openChanges(got)), 2)
+	expect.Equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&schema.Author{Name: "x"}), got.Passed(1)},
+		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), schema.CauseTokenRevoked, whole.Passed(1)})
+	superseded, _ := got.Superseded(theTender, "ana", "other", []schema.Line{{ID: 7, Epoch: 1}})
+	expect.Equal(t, "a write is superseded", superseded != 0, true)
+	expect.Equal(t, "a new id", got.Forgot("w:13"), No)
 }
 
 func TestEveryVoterMakesTheSameBase(t *testing.T) {
 	other := New()
 	other.SetShelving(Shelving{Eager: true})
-	other.Overlay().Apply(9, 1, "w:9", (&Result{Outcome: Rejected, By: "bo"}).Encode()) // so its keys and owners differ
-	equal(t, "rows", rowsOf(closedSeason(t, other)), rowsOf(closedSeason(t, New())))
+	other.Overlay().Apply(9, 1, "w:9", (&schema.Result{Outcome: schema.Rejected, By: "bo"}).Encode()) // so its keys and owners differ
+	expect.Equal(t, "rows", rowsOf(closedSeason(t, other)), rowsOf(closedSeason(t, New())))
 }
 
 // A base is signed and kept, so every later release must read what this one makes.
@@ -95,10 +100,10 @@ func TestBasesOfEveryReleaseAreRead(t *testing.T) {
 		var file bytes.Buffer
 		packer := gzip.NewWriter(&file)
 		for _, row := range rowsOf(whole) {
-			_, _ = packer.Write(AppendText(nil, row)) // a buffer takes everything
+			_, _ = packer.Write(schema.AppendText(nil, row)) // a buffer takes everything
 		}
-		equal(t, "error", packer.Close(), nil)
-		equal(t, "error", os.WriteFile("testdata/base-3.pem", pem.EncodeToMemory(&pem.Block{Type: "BASE", Bytes: file.Bytes()}), 0o644), nil)
+		expect.Equal(t, "error", packer.Close(), nil)
+		expect.Equal(t, "error", os.WriteFile("testdata/base-3.pem", pem.EncodeToMemory(&pem.Block{Type: "BASE", Bytes: file.Bytes()}), 0o644), nil)
 	}
 	expectNewSeason(t, loaded(t, rowsIn(t, "testdata/base.pem")), whole)
 	expectNewSeason(t, loaded(t, rowsIn(t, "testdata/base-3.pem")), whole)
@@ -107,23 +112,23 @@ func TestBasesOfEveryReleaseAreRead(t *testing.T) {
 
 func rowsIn(t *testing.T, path string) (rows []string) {
 	file, err := os.ReadFile(path)
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	block, _ := pem.Decode(file)
 	unpacker, err := gzip.NewReader(bytes.NewReader(block.Bytes))
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	all, err := io.ReadAll(unpacker)
-	equal(t, "error", err, nil)
-	for in := ReadRow(string(all)); in.Rest() != ""; {
+	expect.Equal(t, "error", err, nil)
+	for in := schema.ReadRow(string(all)); in.Rest() != ""; {
 		rows = append(rows, in.Text())
 	}
 	return rows
 }
 
 func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
-	s, duplicate := loaded(t, rowsOf(closedSeason(t, New()))), (&Result{Outcome: Duplicate, By: "ana"}).Encode()
-	equal(t, "of a new id", s.Apply(13, 2, 1, "v:1", duplicate) != nil, true)
-	equal(t, "error", s.Apply(13, 2, 1, "w:2", duplicate), nil)
-	equal(t, "taken", s.Standing("w:2").Taken, true)
+	s, duplicate := loaded(t, rowsOf(closedSeason(t, New()))), (&schema.Result{Outcome: schema.Duplicate, By: "ana"}).Encode()
+	expect.Equal(t, "of a new id", s.Apply(13, 2, 1, "v:1", duplicate) != nil, true)
+	expect.Equal(t, "error", s.Apply(13, 2, 1, "w:2", duplicate), nil)
+	expect.Equal(t, "taken", s.Standing("w:2").Taken, true)
 }
 
 func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
@@ -136,8 +141,8 @@ func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
 		}
 		yield("client-7:999999999", false) // another crew's
 	})
-	equal(t, "old", []Likelihood{s.has("loose-7"), s.has("loose-8"), s.has("client-7:3")}, []Likelihood{Maybe, Likely, Likely})
-	equal(t, "runs", len(s.runs), 5002)
+	expect.Equal(t, "old", []Likelihood{s.has("loose-7"), s.has("loose-8"), s.has("client-7:3")}, []Likelihood{Maybe, Likely, Likely})
+	expect.Equal(t, "runs", len(s.runs), 5002)
 	for i := range 10_000 {
 		if s.has(fmt.Sprint("new-", i)) == Likely || s.has(fmt.Sprint("new-", i, ":1")) != No || s.has(fmt.Sprint("client-", i%5000, ":10")) != No {
 			t.Fatal("mistaken about", i)
@@ -147,13 +152,13 @@ func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
 
 func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
 	k, _ := loaded(t, rowsOf(closedSeason(t, New()))).Lookup("w:10")
-	equal(t, "commit", k.Commit, uint64(10))
+	expect.Equal(t, "commit", k.Commit, uint64(10))
 }
 
 // A cancel that has committed at level 1 has left no notice that would keep its id.
 func TestABaseKeepsACancelAheadWithoutANotice(t *testing.T) {
 	s := New()
-	commit(t, s, Effect{Kind: CancelBooking, Booking: "to-come"})
-	commit(t, s, Effect{Kind: Archive, Before: 100})
-	equal(t, "cancelled", loaded(t, rowsOf(s)).Standing("to-come").IsCancelledFor("ana"), true)
+	commit(t, s, schema.Effect{Kind: schema.CancelBooking, Booking: "to-come"})
+	commit(t, s, schema.Effect{Kind: schema.Archive, Before: 100})
+	expect.Equal(t, "cancelled", loaded(t, rowsOf(s)).Standing("to-come").IsCancelledFor("ana"), true)
 }

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -58,8 +60,8 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 		budget -= len(s.fleet.members)
 	}
 	if !s.Steady {
-		rest.Start = Minute(min(max(uint64(rest.Start), s.list.after.Rank), uint64(rest.End)))
-	} else if s.resources == nil && (s.Start == 0 || s.End == MinuteMax) {
+		rest.Start = schema.Minute(min(max(uint64(rest.Start), s.list.after.Rank), uint64(rest.End)))
+	} else if s.resources == nil && (s.Start == 0 || s.End == schema.MinuteMax) {
 		return false // it would have to read most of every calendar
 	}
 	var claims []claim
@@ -129,7 +131,7 @@ const steadyFinal = 1 << 32
 
 // rank orders a steady list by the commits that made the bookings. Those that have none yet come first, so a booking
 // can only move ahead of a reader, and never behind.
-func (s *bookingSearch) rank(k key, r record, start Minute) uint64 {
+func (s *bookingSearch) rank(k key, r record, start schema.Minute) uint64 {
 	if !s.Steady {
 		return uint64(start)
 	} else if r.is(known) && !r.is(tentative) {

@@ -7,11 +7,14 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A claim is the slot that a booking has in the calendar of one resource.
 type claim struct {
-	Window
+	schema.Window
 	booking key
 }
 
@@ -29,7 +32,7 @@ type calendar struct {
 // A branch leads to a leaf. A claim is in the first leaf whose bound is not before its end.
 type branch struct {
 	*leaf // all of one size, so that the allocator leaves no gaps as calendars grow
-	bound Minute
+	bound schema.Minute
 }
 
 // A leaf has the words of some claims, and then vacant ones. Only the sole leaf of a calendar can be empty.
@@ -43,7 +46,7 @@ const (
 // A claimFormat packs a claim into one word: from the top its end, its length and its booking. So words sort as
 // their claims do. If a calendar's numbers are too far apart for that, the booking takes a second word.
 type claimFormat struct {
-	base                  Minute // ends are counted from here
+	base                  schema.Minute // ends are counted from here
 	endShift, lengthShift uint8
 	extraWords            uint8
 }
@@ -52,7 +55,7 @@ var wideClaims = claimFormat{endShift: 32, extraWords: 1}
 
 // formatFor returns a format for some claims, and for those that are likely to follow.
 func formatFor(claims []claim) claimFormat {
-	first, last, longest, topKey := MinuteMax, Minute(0), Minute(0), key(0)
+	first, last, longest, topKey := schema.MinuteMax, schema.Minute(0), schema.Minute(0), key(0)
 	for _, h := range claims {
 		first, last, longest, topKey = min(first, h.End), max(last, h.End), max(longest, h.End-h.Start), max(topKey, h.booking)
 	}
@@ -63,7 +66,7 @@ func formatFor(claims []claim) claimFormat {
 	}
 	lengthBits, keyBits = lengthBits+spare/5, min(keyBits+spare/3, 32)
 	endBits = min(64-lengthBits-keyBits, 32)
-	slack := Minute(uint64(1)<<endBits-2) - (last - first)
+	slack := schema.Minute(uint64(1)<<endBits-2) - (last - first)
 	return claimFormat{base: first - min(first, slack/2), endShift: uint8(64 - endBits), lengthShift: uint8(keyBits)}
 }
 
@@ -77,9 +80,9 @@ func (f *claimFormat) fits(h claim) bool {
 		(uint64(h.booking)>>(f.lengthShift&63) == 0 || f.extraWords > 0)
 }
 
-func (f *claimFormat) window(word uint64) Window {
-	end := f.base + Minute(word>>(f.endShift&63))
-	return Window{end - Minute(word&(1<<(f.endShift&63)-1)>>(f.lengthShift&63)), end}
+func (f *claimFormat) window(word uint64) schema.Window {
+	end := f.base + schema.Minute(word>>(f.endShift&63))
+	return schema.Window{Start: end - schema.Minute(word&(1<<(f.endShift&63)-1)>>(f.lengthShift&63)), End: end}
 }
 
 func (f *claimFormat) read(words []uint64) claim {
@@ -116,14 +119,14 @@ func (l *leaf) rank(w uint64, wordsEach int) (at int) {
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
-func (c *calendar) leafAfter(m Minute) int {
+func (c *calendar) leafAfter(m schema.Minute) int {
 	if n := int(c.hint); n < len(c.leaves) && c.leaves[n].bound > m && (n == 0 || c.leaves[n-1].bound <= m) {
 		return n
 	}
 	return c.searchLeaves(m)
 }
 
-func (c *calendar) searchLeaves(m Minute) (n int) {
+func (c *calendar) searchLeaves(m schema.Minute) (n int) {
 	for size := len(c.leaves); size > 1; size -= size >> 1 {
 		n += ifBelow(uint64(c.leaves[n+size>>1-1].bound), uint64(m)+1, size>>1)
 	}
@@ -131,14 +134,14 @@ func (c *calendar) searchLeaves(m Minute) (n int) {
 }
 
 // seek returns that leaf, and the place for such a claim in it. All claims from there on end after m.
-func (c *calendar) seek(m Minute) (n, at int) {
+func (c *calendar) seek(m schema.Minute) (n, at int) {
 	n = c.leafAfter(m)
 	end := min(uint64(max(int64(m)+1-int64(c.base), 0)), c.endMax())
 	return n, c.leaves[n].rank(end<<(c.endShift&63), c.words())
 }
 
 // during yields the claims that overlap w, in order.
-func (c *calendar) during(w Window) iter.Seq[claim] {
+func (c *calendar) during(w schema.Window) iter.Seq[claim] {
 	return func(yield func(claim) bool) {
 		if len(c.leaves) == 0 {
 			return
@@ -154,7 +157,7 @@ func (c *calendar) during(w Window) iter.Seq[claim] {
 }
 
 // appendDuring appends the first limit claims that overlap w.
-func (c *calendar) appendDuring(claims []claim, w Window, limit int) []claim {
+func (c *calendar) appendDuring(claims []claim, w schema.Window, limit int) []claim {
 	for h := range c.during(w) {
 		if limit--; limit < 0 {
 			break
@@ -165,7 +168,7 @@ func (c *calendar) appendDuring(claims []claim, w Window, limit int) []claim {
 }
 
 // claimant returns the first booking other than self that has part of w, or noKey.
-func (c *calendar) claimant(w Window, self key) key {
+func (c *calendar) claimant(w schema.Window, self key) key {
 	for h := range c.during(w) {
 		if h.booking != self {
 			return h.booking
@@ -175,7 +178,7 @@ func (c *calendar) claimant(w Window, self key) key {
 }
 
 // find returns a claim that must exist, and its place.
-func (c *calendar) find(start Minute) (h claim, n, at int) {
+func (c *calendar) find(start schema.Minute) (h claim, n, at int) {
 	if n, at = c.seek(start); at == leafWords || c.leaves[n].leaf[at] == vacant {
 		n, at = n+1, 0
 	}
@@ -213,7 +216,7 @@ func (c *calendar) addIfFree(h claim) bool {
 
 // gapFor returns the place, among the words of all leaves, at which a window that is free would go. It returns -1 if that is not
 // free, or if a neighbour in another leaf might overlap it.
-func (c *calendar) gapFor(w Window) int {
+func (c *calendar) gapFor(w schema.Window) int {
 	if len(c.leaves) == 0 {
 		return -1
 	}
@@ -242,7 +245,7 @@ func (c *calendar) fill(gap int, h claim) bool {
 }
 
 // remove returns the window of the claim.
-func (c *calendar) remove(start Minute) Window {
+func (c *calendar) remove(start schema.Minute) schema.Window {
 	c.own()
 	h, n, at := c.find(start)
 	l, size := c.leaves[n].leaf, c.words()
@@ -312,7 +315,7 @@ func (c *calendar) makeRoom(n, at int) {
 
 // addLeaf puts an empty leaf after leaf n, with the same bound.
 func (c *calendar) addLeaf(n int) {
-	c.leaves = slices.Insert(withRoom(c.leaves), n+1, branch{new(emptyLeaf), c.leaves[n].bound})
+	c.leaves = slices.Insert(mem.WithRoom(c.leaves), n+1, branch{new(emptyLeaf), c.leaves[n].bound})
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.
@@ -329,9 +332,9 @@ func (c *calendar) spread(words []uint64, from, to int) {
 // layOutFor changes to a format that can also take h.
 func (c *calendar) layOutFor(h claim) {
 	const few = 4 * leafWords // most calendars have, when they outgrow their format
-	claims := c.appendDuring(slices.Grow(make([]claim, 0, few), len(c.leaves)*leafWords+1), Window{End: MinuteMax}, math.MaxInt)
+	claims := c.appendDuring(slices.Grow(make([]claim, 0, few), len(c.leaves)*leafWords+1), schema.Window{End: schema.MinuteMax}, math.MaxInt)
 	c.claimFormat = formatFor(append(claims, h))
-	words := resize(make([]uint64, 0, few), len(claims)*c.words())
+	words := mem.Resize(make([]uint64, 0, few), len(claims)*c.words())
 	for i, h := range claims {
 		c.write(words[i*c.words():], h)
 	}

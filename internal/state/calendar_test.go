@@ -4,16 +4,19 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 // The claims lie in clusters that are ever further apart, under ever higher keys, so the calendar goes through its formats.
 func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 0))
-	clusters := []Minute{30_000_000, 30_005_000, 0, 5000, MinuteMax - 3000}[:1]
-	minute := func() Minute { return oneOf(rng, clusters...) + Minute(rng.IntN(2000)) }
+	clusters := []schema.Minute{30_000_000, 30_005_000, 0, 5000, schema.MinuteMax - 3000}[:1]
+	minute := func() schema.Minute { return expect.OneOf(rng, clusters...) + schema.Minute(rng.IntN(2000)) }
 	var c calendar
 	var claims []claim
-	after := func(m Minute) int {
+	after := func(m schema.Minute) int {
 		if i := slices.IndexFunc(claims, func(h claim) bool { return h.End > m }); i >= 0 {
 			return i
 		}
@@ -22,7 +25,7 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 	for step := range 20_000 {
 		clusters = clusters[:min(1+step/2200, cap(clusters))]
 		start := minute()
-		h := claim{Window{start, start + 1 + Minute(rng.IntN(oneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
+		h := claim{schema.Window{Start: start, End: start + 1 + schema.Minute(rng.IntN(expect.OneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
 		if growing := step/4000%2 == 0; !growing && len(claims) > 0 {
 			i := rng.IntN(len(claims))
 			c.remove(claims[i].Start)
@@ -33,8 +36,8 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 		}
 		m := minute()
 		later := claims[after(m):]
-		equal(t, "first claim that ends later", c.appendDuring([]claim{}, Window{m, MinuteMax}, 1), append([]claim{}, later[:min(1, len(later))]...))
-		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(Window{End: MinuteMax})), claims) {
+		expect.Equal(t, "first claim that ends later", c.appendDuring([]claim{}, schema.Window{Start: m, End: schema.MinuteMax}, 1), append([]claim{}, later[:min(1, len(later))]...))
+		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(schema.Window{End: schema.MinuteMax})), claims) {
 			t.Fatalf("step %d: the calendar has lost or changed claims", step)
 		}
 	}

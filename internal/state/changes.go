@@ -7,30 +7,32 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
 // A Change is the difference between what an owner may know of a booking and how it stands.
 type Change struct {
 	Booking string
-	Labels
+	schema.Labels
 	Request      string // that the booking no longer fills, or that of a part which it has lost, if it is the owner's
-	Kind         ChangeKind
-	Was, Now     []Slot
-	Asked        []Slot // as in a Notice
-	Cause        Cause
+	Kind         schema.ChangeKind
+	Was, Now     []schema.Slot
+	Asked        []schema.Slot // as in a Notice
+	Cause        schema.Cause
 	By           string // who caused it, if that is known
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
 	Tentative    bool
-	Past         bool     // all its slots have ended: the new, the old, and any others that its owner may count on
-	Told         *Telling // nil unless a dispatcher has told the owner of this very change
+	Past         bool            // all its slots have ended: the new, the old, and any others that its owner may count on
+	Told         *schema.Telling // nil unless a dispatcher has told the owner of this very change
 
 	// If FilledBy is set the change is listed as Refilled, and also stands for the Joined ones. The other fields are its own.
 	FilledBy *Booking
 	Joined   []Change
 
 	// These are for its mark.
-	Answers  []Answer
+	Answers  []schema.Answer
 	Head     uint64   // of the view's tables
 	Outages  []uint32 // those that are yet to be acknowledged come first
 	Labelled uint32   // the row's LabelSum, if the news of its labels is tentative
@@ -40,7 +42,7 @@ type Change struct {
 type ChangeList struct {
 	Changes []Change
 	Next    *Cursor // nil at the end
-	Counts  [ChangeKinds]int
+	Counts  [schema.ChangeKinds]int
 	Past    int
 	// Sum differs whenever the list does, but for the passing of time. It means something only
 	// within one process.
@@ -57,7 +59,7 @@ type finding struct {
 }
 
 // Changes implements Reader.
-func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list ChangeList) {
+func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (list ChangeList) {
 	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.id(c.key) + " " + v.names.owners.name(c.owner) })
 	note := func(c finding, content uint64) {
 		if c.tentative {
@@ -65,7 +67,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		}
 		list.Sum += (content ^ content>>32) * (2*uint64(c.key) + 1)
 	}
-	add := func(c finding, kind ChangeKind, span Window) {
+	add := func(c finding, kind schema.ChangeKind, span schema.Window) {
 		if f.Untold && v.telling(c) != nil {
 			note(c, 1<<40)
 			return
@@ -109,7 +111,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			}
 		}
 	}
-	v.eachStranded(owners, f.Window, func(k key, r record, span Window, slots []grant) {
+	v.eachStranded(owners, f.Window, func(k key, r record, span schema.Window, slots []grant) {
 		name, changed := v.names.owners.name(r.owner), false
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
@@ -121,7 +123,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
 			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !changed {
-				add(c, OutOfService, span)
+				add(c, schema.OutOfService, span)
 			}
 		}
 	})
@@ -159,7 +161,7 @@ func (v *view) cannotDescribe(c finding) bool {
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
 // To list it for all of them, as one that this replica can't describe, is better than to list it for none.
-func (v *view) mayMatch(want Labels, c finding) bool {
+func (v *view) mayMatch(want schema.Labels, c finding) bool {
 	if v.Base() == 0 {
 		return false
 	}
@@ -169,10 +171,10 @@ func (v *view) mayMatch(want Labels, c finding) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners selection, within Window, f func(k key, r record, span Window, slots []grant)) {
+func (v *view) eachStranded(owners selection, within schema.Window, f func(k key, r record, span schema.Window, slots []grant)) {
 	if len(owners) > 0 && owners[0].bookings.count <= claimCost*len(v.fleet.members) {
 		for k, r := range v.holdersIn(owners) {
-			if !r.is(several) && !v.fleet.members[r.firstSlot().resource].downDuring(Window{r.start, MinuteMax}) {
+			if !r.is(several) && !v.fleet.members[r.firstSlot().resource].downDuring(schema.Window{Start: r.start, End: schema.MinuteMax}) {
 				continue
 			}
 			stranded := func(g grant) bool { return g.Overlaps(within) && v.fleet.members[g.resource].downDuring(g.Window) }
@@ -206,7 +208,7 @@ func (v *view) eachStranded(owners selection, within Window, f func(k key, r rec
 	}
 }
 
-func spanOf(slots []grant) Window {
+func spanOf(slots []grant) schema.Window {
 	span := slots[0].Window
 	for _, g := range slots {
 		span = span.Spanning(g.Window)
@@ -245,18 +247,18 @@ func (v *view) spell(found finding) Change {
 	if status, now := v.standingFor(k, labels.Owner); status != 0 {
 		r := v.rows.record(k)
 		slots := v.slotsOf(k, r)
-		if status != StatusActive || len(slots) == 0 {
+		if status != schema.StatusActive || len(slots) == 0 {
 			c.Request = strings.Clone(v.numberOf(k))
 		} else {
 			c.Request = v.openPart(c.Booking)
 		}
-		if len(now) > 0 && slices.ContainsFunc(n.Answers, Answer.mayUndoLabels) {
+		if len(now) > 0 && slices.ContainsFunc(n.Answers, mayUndoLabels) {
 			c.Labelled = new(v.rowOf(c.Booking, k, r)).LabelSum()
 		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || r.is(touched) || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
-	} else if r := v.rows.record(k); c.Kind == Lost && c.Cause.AboutSlots() && r.isDead() && r.status == 0 {
+	} else if r := v.rows.record(k); c.Kind == schema.Lost && c.Cause.AboutSlots() && r.isDead() && r.status == 0 {
 		c.Request = c.Booking // a book that an earlier release rejected has no row
 	}
 	if c.Was = n.Was(c.Now); len(c.Was)+len(c.Now) == 0 {
@@ -264,11 +266,11 @@ func (v *view) spell(found finding) Change {
 	}
 	switch kind := v.listedKind(found, c.Kind, c.Cause); {
 	case !c.Kind.IsChange():
-		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Now), CauseOutOfService, v.names.owners.name(out.by)
-	case kind == Archived:
-		c.Kind, c.Cause, c.By = kind, CauseArchived, ""
-	case kind == Pending:
-		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
+		c.Kind, c.Was, c.Cause, c.By = schema.OutOfService, slices.Clone(c.Now), schema.CauseOutOfService, v.names.owners.name(out.by)
+	case kind == schema.Archived:
+		c.Kind, c.Cause, c.By = kind, schema.CauseArchived, ""
+	case kind == schema.Pending:
+		c.Kind, c.Cause, c.By = kind, schema.CauseCatchingUp, ""
 	}
 	if c.By = cmp.Or(c.By, v.blame(found, &c)); found.refill != nil {
 		v.spellRefill(&c, found.refill)
@@ -283,16 +285,16 @@ func (v *view) blame(found finding, c *Change) string {
 		n, ok := v.fleet.numbers.find(s.Resource)
 		switch {
 		case !ok:
-		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseUnfounded:
+		case c.Cause == schema.CauseHeld, schema.CauseDiverted <= c.Cause && c.Cause <= schema.CauseUnfounded:
 			if s.Start = max(s.Start, v.Season().Before); s.Start >= s.End {
 				continue
 			}
-			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*SlotsMax+1) {
+			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*schema.SlotsMax+1) {
 				if other.booking != found.key && (found.refill == nil || other.booking != found.refill.by) {
 					return v.names.owners.name(v.rows.record(other.booking).owner)
 				}
 			}
-		case c.Cause == CauseOutOfService:
+		case c.Cause == schema.CauseOutOfService:
 			if out := v.outageOf([]grant{{Window: s.Window, resource: n}}); out.hash != 0 {
 				return v.names.owners.name(out.by)
 			}
@@ -302,6 +304,6 @@ func (v *view) blame(found finding, c *Change) string {
 }
 
 // mayUndoLabels reports whether an answer is the news of a waiting write that has shown its name labels, as another's relabel or a handover does.
-func (a Answer) mayUndoLabels() bool {
-	return a.Commit == 0 && (a.Says == SaysRelabelled || a.Says == SaysUnknown && a.Request == 0 && !a.OfBook)
+func mayUndoLabels(a schema.Answer) bool {
+	return a.Commit == 0 && (a.Says == schema.SaysRelabelled || a.Says == schema.SaysUnknown && a.Request == 0 && !a.OfBook)
 }

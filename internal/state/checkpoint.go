@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"emberline/internal/release"
+	"emberline/internal/schema"
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
@@ -201,14 +202,14 @@ func (t *tape) batches(c *chunk, shelf Shelf) {
 	})
 }
 
-func (t *tape) revocations(rs *Revocations) {
-	all := rs.list
-	list(t, &all, func(r *Revoked) {
-		in := RowReader{row: string(AppendRevocation(nil, &r.Revocation))}
-		for _, text := range [...]*string{&in.row, &r.ID, &r.By, &r.Note} {
+func (t *tape) revocations(rs *schema.Revocations) {
+	all := rs.All()
+	list(t, &all, func(r *schema.Revoked) {
+		row := string(schema.AppendRevocation(nil, &r.Revocation))
+		for _, text := range [...]*string{&row, &r.ID, &r.By, &r.Note} {
 			t.text(text)
 		}
-		if t.loading {
+		if in := schema.ReadRow(row); t.loading {
 			in.Revocation(&r.Revocation)
 			rs.Add(*r)
 		}
@@ -229,14 +230,15 @@ func (t *tape) passed(passed map[uint64]uint64) {
 func (t *tape) resource(s *Tables, n int) {
 	f := s.fleet
 	if !t.loading {
-		t.text(new(string(AppendResource(nil, &f.members[n].Resource))))
+		t.text(new(string(schema.AppendResource(nil, &f.members[n].Resource))))
 		return
 	}
-	var in RowReader
-	var r Resource
-	t.text(&in.row)
+	var row string
+	var r schema.Resource
+	t.text(&row)
+	in := schema.ReadRow(row)
 	in.Resource(&r)
-	if _, twice := f.numbers.find(r.ID); in.failed || twice {
+	if _, twice := f.numbers.find(r.ID); in.Failed() || twice {
 		t.fail()
 		return
 	}
@@ -280,7 +282,10 @@ func word[T ~uint8 | ~uint16 | ~int32 | ~int | ~uint32](t *tape, v *T) {
 }
 
 func (t *tape) flag(set *bool) {
-	b := flagIf(*set, 1)
+	var b byte
+	if *set {
+		b = 1
+	}
 	if word(t, &b); t.loading {
 		*set = b != 0
 	}

@@ -5,30 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
 // Anybody can read a CLIENT in the log and count on from there. So our clients end theirs with the name whose it is.
 // Any other with a dot in it, as those of release 0.1.0 drew, belongs to the name that first commits under it.
 // The rest stay free for names to share.
-
-// OwnerMark comes before that name, which can have neither an equals sign nor a colon.
-const OwnerMark = ".by="
-
-// NamedOwner returns the name with which the CLIENT of an id ends, if any.
-func NamedOwner(id string) string {
-	client := id[:max(strings.LastIndexByte(id, ':'), 0)]
-	if i := strings.LastIndexByte(client, '='); i >= 0 && strings.HasSuffix(client[:i+1], OwnerMark) {
-		return client[i+1:]
-	}
-	return ""
-}
-
-// NamesAnother reports whether an id says that it is another name's.
-func NamesAnother(id, by string) bool {
-	owner := NamedOwner(id)
-	return owner != "" && owner != by
-}
 
 // clientOwners has the NameHash of each such CLIENT's name, by a hash of the CLIENT. A base leaves it out:
 // only the primary's decides anything, and the others learn it again from later commits.
@@ -37,7 +21,7 @@ type clientOwners map[uint64]uint32
 // ownable returns the key of an id's CLIENT, if the first name to commit under it gets it.
 func ownable(id, client string) (key uint64, ok bool) {
 	// A replica of release 0.1.0 gives the ids of one such series to all names.
-	if strings.IndexByte(strings.TrimPrefix(client, "auto."), '.') < 0 || NamedOwner(id) != "" {
+	if strings.IndexByte(strings.TrimPrefix(client, "auto."), '.') < 0 || schema.NamedOwner(id) != "" {
 		return 0, false
 	}
 	return xxhash.Sum64String(client), true
@@ -45,12 +29,12 @@ func ownable(id, client string) (key uint64, ok bool) {
 
 // note takes a write that has got its id. It reports false for one that can't be read, which doesn't count,
 // since the log shows no author for it.
-func (cs clientOwners) note(id, by string, cause Cause) bool {
-	client, _, _ := splitID(id)
-	counts := cause != CauseMalformed && cause != CauseAboveLevel
+func (cs clientOwners) note(id, by string, cause schema.Cause) bool {
+	client, _, _ := schema.SplitID(id)
+	counts := cause != schema.CauseMalformed && cause != schema.CauseAboveLevel
 	if k, ok := ownable(id, client); ok && counts {
 		if _, owned := cs[k]; !owned {
-			cs[k] = NameHash(by)
+			cs[k] = schema.NameHash(by)
 		}
 	}
 	return counts
@@ -58,7 +42,7 @@ func (cs clientOwners) note(id, by string, cause Cause) bool {
 
 // isFree reports whether the CLIENT of an id will be that of the next name to commit under it.
 func (cs clientOwners) isFree(id string) bool {
-	client, _, _ := splitID(id)
+	client, _, _ := schema.SplitID(id)
 	k, ok := ownable(id, client)
 	if ok {
 		_, owned := cs[k]
@@ -69,35 +53,28 @@ func (cs clientOwners) isFree(id string) bool {
 
 // IsForeign implements Reader.
 func (t *Tables) IsForeign(id, by string) bool {
-	client, _, _ := splitID(id)
+	client, _, _ := schema.SplitID(id)
 	k, ok := ownable(id, client)
 	owner, owned := t.clients[k]
-	return ok && owned && owner != NameHash(by) || NamesAnother(id, by)
+	return ok && owned && owner != schema.NameHash(by) || schema.NamesAnother(id, by)
 }
 
 // IsForeign implements Reader.
-func (o *Overlay) IsForeign(id, by string) bool { return NamesAnother(id, by) }
+func (o *Overlay) IsForeign(id, by string) bool { return schema.NamesAnother(id, by) }
 
 // ShutsOut implements Reader.
-func (t *Tables) ShutsOut(via Credential) bool { return t.Bars(&Author{Via: via}) != CauseNone }
-
-// ShutsOut implements Reader.
-func (o *Overlay) ShutsOut(Credential) bool { return false }
-
-// isForeign reports whether the write has lost an id that no write has, and that stays free.
-func (r *Result) isForeign() bool {
-	return r.Outcome == Conflict && r.Cause == CauseForeignID || IsShutOut(r.Outcome, r.Cause)
+func (t *Tables) ShutsOut(via schema.Credential) bool {
+	return t.Bars(&schema.Author{Via: via}) != schema.CauseNone
 }
 
-// IsShutOut reports whether a result is that of a revoked replica's write which has left its id free, as from rules level 4.
-// It is stored as a conflict, like every write that doesn't get its id. Users are told that it was rejected.
-func IsShutOut(o Outcome, c Cause) bool { return o == Conflict && c == CauseReplicaRevoked }
+// ShutsOut implements Reader.
+func (o *Overlay) ShutsOut(schema.Credential) bool { return false }
 
 // ShutOut stands in for the author's name when such a write is looked up with TurnedAway. It binds no name, since a retry may yet get the id.
 const ShutOut = "\x00"
 
-func (r *Result) turnedAwayAs() string {
-	if IsShutOut(r.Outcome, r.Cause) {
+func turnedAwayAs(r *schema.Result) string {
+	if schema.IsShutOut(r.Outcome, r.Cause) {
 		return ShutOut
 	}
 	return r.By
@@ -133,13 +110,13 @@ func (o *Overlay) TurnedAway(id, by string) uint64 {
 }
 
 func (o *Overlay) noteTurnedAway(c *change, at Known) {
-	if !c.isForeign() || o.TurnedAway(c.id, c.turnedAwayAs()) != 0 {
+	if !c.IsForeign() || o.TurnedAway(c.id, turnedAwayAs(&c.Result)) != 0 {
 		return
 	}
 	if o.turnedAway == nil {
 		o.turnedAway = map[uint64]uint64{}
 	}
-	k := authoredID(c.id, c.turnedAwayAs())
+	k := authoredID(c.id, turnedAwayAs(&c.Result))
 	o.writes.key(c.key)
 	o.turnedAway[k] = at.Place()
 	o.onUndo(func() { delete(o.turnedAway, k) })

@@ -16,6 +16,7 @@ import (
 	"emberline/internal/lab/traffic"
 	"emberline/internal/long"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -38,7 +39,7 @@ func newHistory(tb testing.TB, mix string, lines, commits int) *history {
 		tb.Fatal(err)
 	}
 	h, world := &history{tb: tb, tables: state.New(), seqs: bayou.Vector{}, lines: lines}, traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps, Habits: habits})
-	raise := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.RaiseLevel, Level: release.LevelMax}}}
+	raise := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.RaiseLevel, Level: release.LevelMax}}}
 	h.commit(&bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "level"}, raise.Encode())
 	for _, w := range world.Fleet() {
 		h.decide(h.accept(h.tables.Overlay(), 1, w))
@@ -73,7 +74,7 @@ func (h *history) accept(view *state.Overlay, stream bayou.Stream, w client.Writ
 	name := bayou.Name{Stream: stream, Seq: h.seqs[stream]}
 	if r.Site = fmt.Sprint("site-", stream%4); r.HasLines(release.LevelMax) {
 		for n := range uint64(h.lines) {
-			r.Lines = append(r.Lines, state.Line{ID: state.LineID(uint64(stream), 1+n), Epoch: name.Seq})
+			r.Lines = append(r.Lines, schema.Line{ID: schema.LineID(uint64(stream), 1+n), Epoch: name.Seq})
 		}
 	}
 	h.rules.Tick(time.Unix(1.8e9, 0))
@@ -85,7 +86,7 @@ func (h *history) accept(view *state.Overlay, stream bayou.Stream, w client.Writ
 }
 
 func (h *history) decide(w *bayou.Write) {
-	result := (&state.Result{Outcome: state.Duplicate, By: "lab"}).Encode()
+	result := (&schema.Result{Outcome: schema.Duplicate, By: "lab"}).Encode()
 	if _, taken := h.tables.Lookup(w.ID); !taken {
 		result, _ = h.rules.Decide(h.tables, w)
 	}
@@ -100,20 +101,20 @@ func (h *history) commit(w *bayou.Write, result string) {
 }
 
 // mustHave fails unless one in a hundred results has so many lines, and as many have each of some effects.
-func (h *history) mustHave(lines int, kinds ...state.EffectKind) {
-	var r state.Result
-	counts := map[state.EffectKind]int{}
+func (h *history) mustHave(lines int, kinds ...schema.EffectKind) {
+	var r schema.Result
+	counts := map[schema.EffectKind]int{}
 	for _, e := range h.entries {
 		if err := r.Decode(e.Result); err != nil {
 			h.tb.Fatal(err)
 		}
 		for i := range r.Effects {
-			if e := &r.Effects[i]; e.Kind != state.Order || len(e.Lines) == lines {
+			if e := &r.Effects[i]; e.Kind != schema.Order || len(e.Lines) == lines {
 				counts[e.Kind]++
 			}
 		}
 	}
-	for _, kind := range append(kinds, state.Order) {
+	for _, kind := range append(kinds, schema.Order) {
 		if counts[kind] < len(h.entries)/100 {
 			h.tb.Fatalf("only %d of %d results have effect %d", counts[kind], len(h.entries), kind)
 		}
@@ -171,7 +172,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 		{"bad-day", 1}: {0.001, 0.15, 0.23, 170, 78},
 	} {
 		h := newHistory(t, l.mix, l.lines, commits)
-		h.mustHave(l.lines, state.PutNotice, state.PutWant, state.PutResource)
+		h.mustHave(l.lines, schema.PutNotice, schema.PutWant, schema.PutResource)
 		blocks, tables := h.numbered(), state.New()
 		tables.SetShelving(state.Shelving{Shelf: &roomyShelf{make([]byte, 0, 400*commits)}})
 		follow(t, tables, blocks[:warmUp])
@@ -206,10 +207,10 @@ func TestTheShortCutLeavesTheSameTables(t *testing.T) {
 				for _, e := range h.entries {
 					row, _ := s.Row(e.ID)
 					q := s.Request(e.ID, row.Labels)
-					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Want, q.KeptWords(nil)})
+					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Want, append([]schema.KeptWord(nil), q.Words...)})
 				}
-				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 500).Changes)
-				archive := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.Archive, Before: 1}}}
+				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 500).Changes)
+				archive := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.Archive, Before: 1}}}
 				if err := s.Apply(s.Head()+1, 98, 1, "archive", archive.Encode()); err != nil {
 					t.Fatal(err)
 				}

@@ -3,7 +3,8 @@ package state
 import (
 	"hash/maphash"
 	"slices"
-	"unsafe"
+
+	"emberline/internal/mem"
 )
 
 // A dictionary numbers texts from zero, in the order of adding. Unlike a map it has no pointer for each text,
@@ -28,9 +29,6 @@ var textSeed = maphash.MakeSeed()
 
 func hashText(text string) textHash { return max(textHash(maphash.String(textSeed, text)), 1) }
 
-// frozen returns bytes as a string, without a copy. They must not change while that is in use.
-func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-
 func (d *dictionary[N]) clone() dictionary[N] {
 	return dictionary[N]{slices.Clone(d.index), slices.Clip(d.texts), slices.Clone(d.ends), false}
 }
@@ -44,7 +42,7 @@ func (d *dictionary[N]) start(n N) uint32 {
 	return d.ends[n-1]
 }
 
-func (d *dictionary[N]) text(n N) string { return frozen(d.texts[d.start(n):d.ends[n]]) }
+func (d *dictionary[N]) text(n N) string { return mem.Frozen(d.texts[d.start(n):d.ends[n]]) }
 
 // entry returns where in the index a text is, or would be. There must be an index.
 func (d *dictionary[N]) entry(text string, hash textHash) *dictionaryEntry {

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 )
 
 // The rules give a request a second unit where both were promised, or where they can't tell that two books mean the same.
@@ -26,7 +27,7 @@ const DoubleMax = 32
 // Doubles files the bookings that have time to come and were given a number. It is good as long as the view that made it.
 type Doubles struct {
 	v       *view
-	future  Window
+	future  schema.Window
 	lengths *slotLengths
 	index   *numberIndex     // if it is set, the maps have only its suspects
 	first   map[uint64]key   // by a hash of the owner and the number
@@ -35,16 +36,16 @@ type Doubles struct {
 }
 
 func ownedNumber(owner, number string) uint64 {
-	return xxhash.Sum64(append(AppendText(make([]byte, 0, 128), owner), NumberKey(number)...))
+	return xxhash.Sum64(append(schema.AppendText(make([]byte, 0, 128), owner), schema.NumberKey(number)...))
 }
 
 // Doubles implements Reader.
-func (v *view) Doubles(owner string, now Minute) *Doubles {
-	d := &Doubles{v: v, future: Window{max(now, v.season.Before), MinuteMax}, first: map[uint64]key{}, others: map[uint64][]key{}, marked: map[string][]key{}}
+func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
+	d := &Doubles{v: v, future: schema.Window{Start: max(now, v.season.Before), End: schema.MinuteMax}, first: map[uint64]key{}, others: map[uint64][]key{}, marked: map[string][]key{}}
 	if !v.names.numbered {
 		return d
 	}
-	owners := v.selection(Labels{Owner: owner})
+	owners := v.selection(schema.Labels{Owner: owner})
 	var keys *sparseKeys
 	if owner != "" { // a crew's laptop then needs no index of everybody's numbers
 		keys = &owners[0].bookings
@@ -66,18 +67,18 @@ func (v *view) Doubles(owner string, now Minute) *Doubles {
 func (d *Doubles) isNumbered(k key) bool {
 	r := d.v.rows.holder(k)
 	mayBeToCome := r.is(active) && (r.is(several) || d.lengths.mayReach(r.firstSlot(), d.future.Start))
-	return mayBeToCome && r.status == StatusActive && d.v.rows.extra(requests, k) != ""
+	return mayBeToCome && r.status == schema.StatusActive && d.v.rows.extra(requests, k) != ""
 }
 
-func (d *Doubles) numberOf(k key) string { return Undoubled(d.v.numberOf(k)) }
+func (d *Doubles) numberOf(k key) string { return schema.Undoubled(d.v.numberOf(k)) }
 
 func (d *Doubles) ownerOf(k key) string { return d.v.names.owners.name(d.v.rows.holder(k).owner) }
 
-func (d *Doubles) add(k key, l Labels) {
+func (d *Doubles) add(k key, l schema.Labels) {
 	number := d.numberOf(k)
 	if number != d.v.numberOf(k) {
-		name := string(appendRequestName(nil, l.Incident, number))
-		if filler, fills := d.v.rival(&Row{Labels: l, Request: number}, true); fills && d.marked[name] == nil {
+		name := string(schema.AppendRequestName(nil, l.Incident, number))
+		if filler, fills := d.v.rival(&schema.Row{Labels: l, Request: number}, true); fills && d.marked[name] == nil {
 			d.marked[name] = []key{filler}
 		}
 		d.marked[name] = append(d.marked[name], k)
@@ -97,7 +98,7 @@ func (d *Doubles) add(k key, l Labels) {
 func (d *Doubles) named(owner, number string) key {
 	for _, id := range idsSpeltLike(number) {
 		k := d.v.keyOf(id)
-		if r := d.v.rows.holder(k); r.is(active) && r.status == StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
+		if r := d.v.rows.holder(k); r.is(active) && r.status == schema.StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
 			return k
 		}
 	}
@@ -118,7 +119,7 @@ func (d *Doubles) owned(owner, number string) (keys []key) {
 		}
 	}
 	for _, k := range all {
-		if d.v.spend(workPerRow); k != noKey && d.ownerOf(k) == owner && NumberKey(d.numberOf(k)) == NumberKey(number) {
+		if d.v.spend(workPerRow); k != noKey && d.ownerOf(k) == owner && schema.NumberKey(d.numberOf(k)) == schema.NumberKey(number) {
 			keys = append(keys, k)
 		}
 	}
@@ -127,7 +128,7 @@ func (d *Doubles) owned(owner, number string) (keys []key) {
 
 // A stint is a slot of a booking, from now on.
 type stint struct {
-	Window
+	schema.Window
 	booking string
 }
 
@@ -137,7 +138,7 @@ func (d *Doubles) stints(keys []key) (stints []stint) {
 		d.v.spend(workPerRow)
 		for _, g := range d.v.slotsOf(k, d.v.rows.holder(k)) {
 			if g.Overlaps(d.future) {
-				stints = append(stints, stint{Window{max(g.Start, d.future.Start), g.End}, d.v.names.ids.id(k)})
+				stints = append(stints, stint{schema.Window{Start: max(g.Start, d.future.Start), End: g.End}, d.v.names.ids.id(k)})
 			}
 		}
 	}
@@ -176,13 +177,15 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 func (d *Doubles) selects(f UnfilledFilter, k key) bool {
 	r := d.v.rows.holder(k)
 	l := d.v.names.owners.labels(r.owner)
-	has := func(kind labelKind) bool { return f.key(kind) == "" || f.key(kind) == l.key(kind) }
+	has := func(kind labelKind) bool {
+		return labelsKey(f.Labels, kind) == "" || labelsKey(f.Labels, kind) == labelsKey(l, kind)
+	}
 	ofKind := func(g grant) bool { return f.Kind == "" || d.v.fleet.members[g.resource].kindKey == fold.Key(f.Kind) }
 	return has(byOwner) && has(byCrew) && has(byIncident) && slices.ContainsFunc(d.v.slotsOf(k, r), ofKind)
 }
 
 // overlapping returns the bookings that overlap another, among some stints by start, and when the first two do.
-func overlapping(stints []stint) (bookings []string, from Minute) {
+func overlapping(stints []stint) (bookings []string, from schema.Minute) {
 	var running []stint // the one that ends last of each booking
 	for _, s := range stints {
 		for _, other := range running {
@@ -209,9 +212,9 @@ func withBooking(bookings []string, id string) []string {
 
 // MayFill returns the other bookings that go with a request, and have time that it needs.
 func (d *Doubles) MayFill(u *Unfilled) (bookings []string) {
-	number := Undoubled(u.Request)
-	for _, s := range d.stints(append(d.owned(u.Owner, number), d.marked[string(appendRequestName(nil, u.Incident, number))]...)) {
-		if s.booking != u.Booking && slices.ContainsFunc(u.Asked, func(need Slot) bool { return need.Overlaps(s.Window) }) {
+	number := schema.Undoubled(u.Request)
+	for _, s := range d.stints(append(d.owned(u.Owner, number), d.marked[string(schema.AppendRequestName(nil, u.Incident, number))]...)) {
+		if s.booking != u.Booking && slices.ContainsFunc(u.Asked, func(need schema.Slot) bool { return need.Overlaps(s.Window) }) {
 			bookings = withBooking(bookings, s.booking)
 		}
 	}

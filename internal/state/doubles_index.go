@@ -1,6 +1,10 @@
 package state
 
-import "strings"
+import (
+	"strings"
+
+	"emberline/internal/schema"
+)
 
 // A numberIndex finds the few bookings that may be doubles, so that a list need not look at all that have a number. Like the rest
 // of a listIndex it only grows, and a list checks each key against its own view. A commit just notes its booking; readers file it.
@@ -69,7 +73,7 @@ func (v *view) numberIndex() *numberIndex {
 
 func (x *numberIndex) file(v *view, k key, o owner) {
 	given := v.numberOf(k)
-	number := Undoubled(given)
+	number := schema.Undoubled(given)
 	hash := uint32(ownedNumber(v.names.owners.name(o), number))
 	first, known := x.first[hash]
 	if v.rows.extra(requests, k) == "" { // its id matters only as another's number
@@ -98,5 +102,5 @@ func idsSpeltLike(number string) []string {
 	if strings.Contains(number, ":") {
 		return []string{number}
 	}
-	return []string{NumberKey(number), number, strings.ToUpper(number)}
+	return []string{schema.NumberKey(number), number, strings.ToUpper(number)}
 }

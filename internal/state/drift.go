@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
+)
 
 // A Drift is where an overlay may differ from the state in which the next steps of an earlier one were made: by the
 // commits since, and by the steps before those that are new, gone or not as they were. Its zero value is nowhere.
@@ -82,7 +87,7 @@ func (d *Drift) Clear() {
 // Spares reports whether a step with this footprint would read the same if it were made next in o.
 func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
 	return f.knowsReads && f.knowsWrites && f.numbered == o.names.numbered && d.misses(&o.view, f.touches[:f.reads], f.areas) &&
-		!slices.ContainsFunc(f.passed, func(p Position) bool { return o.Passed(p.Stream) != p.Seq })
+		!slices.ContainsFunc(f.passed, func(p schema.Position) bool { return o.Passed(p.Stream) != p.Seq })
 }
 
 // misses reports whether the drift is clear of some reads and searches.
@@ -98,7 +103,7 @@ func (d *Drift) misses(v *view, reads []touch, areas []area) bool {
 		x.add(v.fleet, t)
 	}
 	for _, t := range reads {
-		if d.has(t) || t.kind == ofForeseen && v.fleet.members[t.number].At.asWindow() != t.Window {
+		if d.has(t) || t.kind == ofForeseen && asWindow(v.fleet.members[t.number].At) != t.Window {
 			return false
 		}
 	}
@@ -112,7 +117,7 @@ func (t touch) bucket() uint32 {
 	return driftBuckets + t.number%driftBuckets
 }
 
-func periodsOf(w Window) func(yield func(int) bool) {
+func periodsOf(w schema.Window) func(yield func(int) bool) {
 	return func(yield func(int) bool) {
 		first := int(w.Start / periodMinutes)
 		for n := first; n <= int(w.End/periodMinutes) && n < first+driftPeriods && yield(n%driftPeriods); n++ {
@@ -161,7 +166,7 @@ func (t *touch) alters(read touch) bool {
 }
 
 // mayMatch reports whether a slot that overlaps w may match.
-func mayMatch(slots []touch, w Window, matches func(touch) bool) bool {
+func mayMatch(slots []touch, w schema.Window, matches func(touch) bool) bool {
 	for _, s := range slots {
 		if len(slots) > driftScanMax || s.Overlaps(w) && matches(s) {
 			return true
@@ -173,7 +178,7 @@ func mayMatch(slots []touch, w Window, matches func(touch) bool) bool {
 // opens reports whether a search might find another candidate in an area: one that has moved there, or has been freed there.
 func (x *driftIndex) opens(v *view, a *area) bool {
 	for _, to := range x.moved {
-		if len(x.moved) > driftScanMax || a.has(to.vector) && a.wouldYield(v, to.resource) {
+		if len(x.moved) > driftScanMax || a.has(to.Vector) && a.wouldYield(v, to.resource) {
 			return true
 		}
 	}
@@ -188,7 +193,7 @@ func (x *driftIndex) opens(v *view, a *area) bool {
 	return mayMatch(x.long, a.Window, freed)
 }
 
-func (a *area) has(v vector) bool { return a.centre.distanceTo(v) <= a.reach }
+func (a *area) has(v geo.Vector) bool { return a.centre.DistanceTo(v) <= a.reach }
 
 // wouldYield reports false if a search would pass over a resource wherever that was.
 func (a *area) wouldYield(v *view, n resourceNumber) bool {

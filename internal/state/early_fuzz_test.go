@@ -4,46 +4,49 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 // A babbler makes well-formed results that no rules gave, in so small a world that they keep meeting.
 type babbler struct{ *rand.Rand }
 
 func (b babbler) id() string       { return fmt.Sprint("e:", 1+b.IntN(8)) }
-func (b babbler) resource() string { return oneOf(b.Rand, "T", "T", "U", "NEW") }
+func (b babbler) resource() string { return expect.OneOf(b.Rand, "T", "T", "U", "NEW") }
 
-func (b babbler) slots(least int) (slots []Slot) {
+func (b babbler) slots(least int) (slots []schema.Slot) {
 	for range least + b.IntN(2) {
-		slots = append(slots, slotOf(b.resource(), Minute(30*b.IntN(8))))
+		slots = append(slots, slotOf(b.resource(), schema.Minute(30*b.IntN(8))))
 	}
 	return slots
 }
 
-func (b babbler) effect(old bool) Effect {
-	e := Effect{Booking: oneOf(b.Rand, "", b.id()), Of: b.id(), Slots: b.slots(1), IfOwn: b.IntN(2) == 0, InForce: b.IntN(2) == 0}
-	if e.Kind = oneOf(b.Rand, PutBooking, PutBooking, PutNotice, CancelBooking); old {
-		e.Kind = oneOf(b.Rand, MakeBooking, SetSlots, CancelBooking)
+func (b babbler) effect(old bool) schema.Effect {
+	e := schema.Effect{Booking: expect.OneOf(b.Rand, "", b.id()), Of: b.id(), Slots: b.slots(1), IfOwn: b.IntN(2) == 0, InForce: b.IntN(2) == 0}
+	if e.Kind = expect.OneOf(b.Rand, schema.PutBooking, schema.PutBooking, schema.PutNotice, schema.CancelBooking); old {
+		e.Kind = expect.OneOf(b.Rand, schema.MakeBooking, schema.SetSlots, schema.CancelBooking)
 	}
 	if b.IntN(3) == 0 {
-		e.Kind = EffectKind(b.IntN(int(Order) + 1))
+		e.Kind = schema.EffectKind(b.IntN(int(schema.Order) + 1))
 	}
-	if e.Kind == PutBooking {
-		e.Status, e.Changed, e.Version = oneOf(b.Rand, StatusActive, Status(1+b.IntN(int(StatusRefused)))), b.IntN(4) > 0, oneOf(b.Rand, "", b.id())
-		if e.Known, e.Owner = e.Changed && b.IntN(2) == 0, oneOf(b.Rand, "", "", "cy"); e.Status != StatusActive {
+	if e.Kind == schema.PutBooking {
+		e.Status, e.Changed, e.Version = expect.OneOf(b.Rand, schema.StatusActive, schema.Status(1+b.IntN(int(schema.StatusRefused)))), b.IntN(4) > 0, expect.OneOf(b.Rand, "", b.id())
+		if e.Known, e.Owner = e.Changed && b.IntN(2) == 0, expect.OneOf(b.Rand, "", "", "cy"); e.Status != schema.StatusActive {
 			e.Slots = nil
 		}
 	}
-	e.Resource = Resource{ID: b.resource(), Kind: "tender", InService: b.IntN(3) > 0}
-	e.Hold = &HoldTerms{ID: b.id(), Resources: []string{b.resource(), b.resource()}[:b.IntN(3)], Window: Window{0, 600}}
-	e.Fence, e.Parts = Fence{Target{BookingTable, b.id()}, []Position{{2, uint64(b.IntN(20))}}}, 1
-	answer := Answer{Own: b.IntN(2) == 0, Request: NameHash(b.id()), Slots: b.slots(0)}
-	e.Notice = Notice{Booking: e.Booking, Kind: ChangeKind(b.IntN(int(Diverted) + 1)), Cause: CauseHeld, Answers: []Answer{answer}}
+	e.Resource = schema.Resource{ID: b.resource(), Kind: "tender", InService: b.IntN(3) > 0}
+	e.Hold = &schema.HoldTerms{ID: b.id(), Resources: []string{b.resource(), b.resource()}[:b.IntN(3)], Window: schema.Window{Start: 0, End: 600}}
+	e.Fence, e.Parts = schema.Fence{Target: schema.Target{Table: schema.BookingTable, ID: b.id()}, UpTo: []schema.Position{{Stream: 2, Seq: uint64(b.IntN(20))}}}, 1
+	answer := schema.Answer{Own: b.IntN(2) == 0, Request: schema.NameHash(b.id()), Slots: b.slots(0)}
+	e.Notice = schema.Notice{Booking: e.Booking, Kind: schema.ChangeKind(b.IntN(int(schema.Diverted) + 1)), Cause: schema.CauseHeld, Answers: []schema.Answer{answer}}
 	return e
 }
 
 func (b babbler) result() string {
-	r := Result{Outcome: oneOf(b.Rand, Booked, Booked, Booked, Applied, Applied, Rejected, Duplicate, Conflict, Declined), By: oneOf(b.Rand, "ana", "bo")}
-	r.Cause, r.Old = oneOf(b.Rand, CauseNone, CauseNone, CauseForeignID), b.IntN(8) == 0
+	r := schema.Result{Outcome: expect.OneOf(b.Rand, schema.Booked, schema.Booked, schema.Booked, schema.Applied, schema.Applied, schema.Rejected, schema.Duplicate, schema.Conflict, schema.Declined), By: expect.OneOf(b.Rand, "ana", "bo")}
+	r.Cause, r.Old = expect.OneOf(b.Rand, schema.CauseNone, schema.CauseNone, schema.CauseForeignID), b.IntN(8) == 0
 	for range b.IntN(4) {
 		r.Effects = append(r.Effects, b.effect(r.Old))
 	}
@@ -57,19 +60,19 @@ func (b babbler) tables(t *testing.T) *Tables {
 	commit(t, s, put("U"))
 	for range b.IntN(6) {
 		next := s.Passed(1) + 1
-		e := oneOf(b.Rand, book(b.slots(1)...), Effect{Kind: CancelBooking, Booking: b.id()}, edit(b.id(), b.slots(0)...))
+		e := expect.OneOf(b.Rand, book(b.slots(1)...), schema.Effect{Kind: schema.CancelBooking, Booking: b.id()}, edit(b.id(), b.slots(0)...))
 		_ = s.Apply(next, 1, next, b.id(), resultOf(e)) // one that doesn't fit changes nothing
 	}
 	if b.IntN(2) == 0 {
 		return s
 	}
-	commit(t, s, Effect{Kind: Archive, Before: 200})
+	commit(t, s, schema.Effect{Kind: schema.Archive, Before: 200})
 	s, err := LoadBase(func(yield func(string) bool) {
 		for _, row := range s.Condense() {
 			yield(string(row))
 		}
 	}, Shelving{})
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	return s
 }
 
@@ -88,7 +91,7 @@ func portrait(t *testing.T, o *Overlay) []any {
 		}
 	}
 	for _, resource := range []string{"T", "U", "NEW"} {
-		for _, c := range o.Claims(resource, Window{0, 600}, 99) {
+		for _, c := range o.Claims(resource, schema.Window{Start: 0, End: 600}, 99) {
 			seen = append(seen, c)
 			slots[Claim{Booking: c.Booking, Window: c.Window}]--
 		}
@@ -119,18 +122,18 @@ func FuzzEarlyResults(f *testing.F) {
 					if o.ApplyEarly(commit, 2, seq+1, id, b.result()) {
 						continue
 					}
-					equal(t, "after a result that is not shown", portrait(t, o), before[seq])
+					expect.Equal(t, "after a result that is not shown", portrait(t, o), before[seq])
 					o.Undo(int(seq))
 				}
 				// A write waits, or is executed in the place of its receipt.
-				if o.try(2, seq+1, id, oneOf(b.Rand, resultOf(book(b.slots(1)...)), b.result())) != nil {
+				if o.try(2, seq+1, id, expect.OneOf(b.Rand, resultOf(book(b.slots(1)...)), b.result())) != nil {
 					o.Undo(int(seq))
 					o.beginStep(2)
 				}
 			}
 			for portrait(t, o); len(before) > 0; before = before[:len(before)-1] {
 				o.Undo(len(before) - 1)
-				equal(t, "after an undo", portrait(t, o), before[len(before)-1])
+				expect.Equal(t, "after an undo", portrait(t, o), before[len(before)-1])
 			}
 		}
 	})

@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"slices"
+
+	"emberline/internal/schema"
 )
 
 // A result that comes ahead of the log was computed for another state than the view's. Each of the two has answers
@@ -14,12 +16,12 @@ import (
 // A party is one name's part in a booking, as the view had it before a step.
 type party struct {
 	key
-	had    Notice
-	status Status
-	slots  []Slot
+	had    schema.Notice
+	status schema.Status
+	slots  []schema.Slot
 
-	row   *Effect // the result's row of the booking, if it has one
-	exact bool    // the view shows that row as it is stated
+	row   *schema.Effect // the result's row of the booking, if it has one
+	exact bool           // the view shows that row as it is stated
 }
 
 func (o *Overlay) partyOf(k key, name string) party {
@@ -29,7 +31,7 @@ func (o *Overlay) partyOf(k key, name string) party {
 }
 
 // addParties notes the owner that a booking has in the view, and the one that an effect gives it. It returns those.
-func (o *Overlay) addParties(c *change, k key, row *Effect) []party {
+func (o *Overlay) addParties(c *change, k key, row *schema.Effect) []party {
 	from, owner := len(o.parties), cmp.Or(row.Owner, c.By)
 	o.parties = append(o.parties, o.partyOf(k, owner))
 	if r := o.record(k); r.hasRow() && o.names.owners.name(r.owner) != owner {
@@ -42,7 +44,7 @@ func (o *Overlay) addParties(c *change, k key, row *Effect) []party {
 }
 
 // mergeNotice carries out a PutNotice. That is shown as final only if its row has come with it, or the booking is not its owner's.
-func (o *Overlay) mergeNotice(c *change, e *Effect) {
+func (o *Overlay) mergeNotice(c *change, e *schema.Effect) {
 	k, name := o.keyIn(c, e.Notice.Booking), cmp.Or(e.Notice.Owner, c.By)
 	var p party
 	if i := slices.IndexFunc(o.parties, func(p party) bool { return p.key == k && p.had.Owner == name }); i >= 0 {
@@ -50,7 +52,7 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 		o.parties = slices.Delete(o.parties, i, i+1)
 	} else {
 		p = o.partyOf(k, name)
-		p.exact = p.status == 0 && (o.statedAt(k) == c.commit || o.statedAt(k) < c.commit && e.Notice.Kind.holdsNothing())
+		p.exact = p.status == 0 && (o.statedAt(k) == c.commit || o.statedAt(k) < c.commit && e.Notice.Kind.HoldsNothing())
 	}
 	if p.isAfter(c) {
 		o.acknowledge(k, name, e.Outages)
@@ -68,7 +70,7 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 	if o.tentative = was; !p.isStatedBy(c) {
 		o.list(&p, o.merge(c, &p, o.notice(k, name)))
 	}
-	if e.Notice.Kind == Early && o.record(k).is(known) { // the view has a write under that id, which the result has not met
+	if e.Notice.Kind == schema.Early && o.record(k).is(known) { // the view has a write under that id, which the result has not met
 		o.tentative = true
 		o.wake(&change{key: k})
 		o.tentative = was
@@ -83,18 +85,18 @@ func (o *Overlay) mergeRest(c *change) {
 		case !p.row.Known || p.had.Owner != cmp.Or(p.row.Owner, c.By) || p.isAfter(c):
 			o.list(p, p.had)
 		case !p.isStatedBy(c):
-			a := Answer{Position: c.Position, Commit: c.commit, Slots: p.row.Slots, OfBook: p.key == c.key, To: c.Given}
+			a := schema.Answer{Position: c.Position, Commit: c.commit, Slots: p.row.Slots, OfBook: p.key == c.key, To: c.Given}
 			if !a.OfBook {
-				a.Request = NameHash(c.id)
+				a.Request = schema.NameHash(c.id)
 			}
-			o.list(p, o.merge(c, p, Notice{Labels: p.row.Row(c.id, c.By).Labels, Answers: []Answer{a}}))
+			o.list(p, o.merge(c, p, schema.Notice{Labels: p.row.Row(c.id, c.By).Labels, Answers: []schema.Answer{a}}))
 		}
 	}
 }
 
 // isAfter reports whether the view has the notice from a later commit, which had met all the answers in c.
 func (p *party) isAfter(c *change) bool {
-	return c.commit != 0 && slices.ContainsFunc(p.had.Answers, func(a Answer) bool { return a.Commit > c.commit })
+	return c.commit != 0 && slices.ContainsFunc(p.had.Answers, func(a schema.Answer) bool { return a.Commit > c.commit })
 }
 
 // isStatedBy reports whether the view has nothing to add to the result, as is usual.
@@ -104,28 +106,23 @@ func (p *party) isStatedBy(c *change) bool {
 
 // mayLack reports whether an answer in the view is of a copy that may not have committed before c. That one may also
 // be a second copy of c's own edit, which has put c's answer in doubt.
-func (c *change) mayLack(a Answer) bool {
-	return a.Commit == 0 && !a.isBlank() && (a.Stream != c.Stream || a.Seq > c.Seq || a.isRepeated())
+func (c *change) mayLack(a schema.Answer) bool {
+	return a.Commit == 0 && !isBlank(a) && (a.Stream != c.Stream || a.Seq > c.Seq || a.IsRepeated())
 }
 
-// Repeat notes that the answer's edit has been answered more than once. Its name may go by any answer that those have replaced.
-func (a *Answer) Repeat() { a.Doubtful, a.Until = true, MinuteMax }
-
-func (a *Answer) isRepeated() bool { return a.Doubtful && a.Until == MinuteMax }
-
 // isBlank reports whether an answer only stands in for those of missing commits.
-func (a Answer) isBlank() bool { return a.Commit == 0 && a.Position == Position{} }
+func isBlank(a schema.Answer) bool { return a.Commit == 0 && a.Position == schema.Position{} }
 
 // merge adds to a result's notice what the view knows and the result does not.
-func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
-	has := func(answers []Answer, name Position) bool {
-		return slices.ContainsFunc(answers, func(a Answer) bool { return a.Position == name })
+func (o *Overlay) merge(c *change, p *party, n schema.Notice) schema.Notice {
+	has := func(answers []schema.Answer, name schema.Position) bool {
+		return slices.ContainsFunc(answers, func(a schema.Answer) bool { return a.Position == name })
 	}
-	var kept []Answer
+	var kept []schema.Answer
 	for _, a := range p.had.Answers {
 		if c.mayLack(a) && !has(n.Answers, a.Position) && !slices.Contains(n.Awaited, a.Position) {
 			kept = append(kept, a)
-		} else if i := slices.IndexFunc(n.Answers, func(s Answer) bool { return s.Position == a.Position }); i >= 0 {
+		} else if i := slices.IndexFunc(n.Answers, func(s schema.Answer) bool { return s.Position == a.Position }); i >= 0 {
 			p.addTo(&n.Answers[i], &a)
 		}
 	}
@@ -139,10 +136,10 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 			}
 		}
 	}
-	mayReplace := slices.ContainsFunc(kept, func(a Answer) bool { return a.Says == SaysSlots && !a.OfBook && !a.Aside })
-	n.Answers = slices.DeleteFunc(n.Answers, func(a Answer) bool {
+	mayReplace := slices.ContainsFunc(kept, func(a schema.Answer) bool { return a.Says == schema.SaysSlots && !a.OfBook && !a.Aside })
+	n.Answers = slices.DeleteFunc(n.Answers, func(a schema.Answer) bool {
 		met := a.Commit <= o.head || a.Seq != 0 && a.Seq <= o.Passed(a.Stream) || slices.Contains(p.had.Awaited, a.Position)
-		return a.isBlank() || mayReplace && met && !has(p.had.Answers, a.Position) && !(c.surprises && a.Commit == c.commit)
+		return isBlank(a) || mayReplace && met && !has(p.had.Answers, a.Position) && !(c.surprises && a.Commit == c.commit)
 	})
 	n.Answers = append(n.Answers, kept...)
 	for _, name := range p.had.Awaited {
@@ -155,8 +152,8 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 }
 
 // addTo gives an answer in a result what later writes have added to the same answer in the view.
-func (p *party) addTo(stated, had *Answer) {
-	if had.isRepeated() {
+func (p *party) addTo(stated, had *schema.Answer) {
+	if had.IsRepeated() {
 		stated.Repeat()
 		stated.Commit = had.Commit
 	}
@@ -165,35 +162,35 @@ func (p *party) addTo(stated, had *Answer) {
 	}
 	// A later write's row stands, and that write may have named the slots that it took; see booking.nameLoss.
 	stated.Until = max(stated.Until, had.Until)
-	if stated.Says == SaysUnknown && had.Says == SaysUnknown && len(had.Slots) > 0 {
+	if stated.Says == schema.SaysUnknown && had.Says == schema.SaysUnknown && len(had.Slots) > 0 {
 		stated.Slots = had.Slots
 	}
 }
 
 // list posts a notice with the kind that its answers and the view's row give it. It is tentative, unless the view has it so already.
-func (o *Overlay) list(p *party, n Notice) {
+func (o *Overlay) list(p *party, n schema.Notice) {
 	status, now := o.standingFor(p.key, n.Owner)
 	if len(n.Answers) == 0 {
 		if p.row != nil && p.row.Made != 0 && uint64(p.row.Made) <= o.Base() {
 			return // the base would have kept a change
 		}
-		n.Answers = []Answer{{}}
+		n.Answers = []schema.Answer{{}}
 	}
-	saysTheSame := func(a, b Answer) bool {
-		return a.Position == b.Position && a.Says == b.Says && a.Doubtful == b.Doubtful && SameSlots(a.Slots, b.Slots)
+	saysTheSame := func(a, b schema.Answer) bool {
+		return a.Position == b.Position && a.Says == b.Says && a.Doubtful == b.Doubtful && schema.SameSlots(a.Slots, b.Slots)
 	}
-	unmoved := status == p.status && SameSlots(now, p.slots)
+	unmoved := status == p.status && schema.SameSlots(now, p.slots)
 	switch {
-	case unmoved && slices.EqualFunc(n.Answers, p.had.Answers, saysTheSame) && (n.Kind == Early || p.had.Kind != Early):
+	case unmoved && slices.EqualFunc(n.Answers, p.had.Answers, saysTheSame) && (n.Kind == schema.Early || p.had.Kind != schema.Early):
 		n.Kind, n.Cause, n.By, n.Asked = p.had.Kind, p.had.Cause, p.had.By, p.had.Asked
-	case status == 0 && n.Kind == Early && (p.had.Kind == Early || len(p.had.Answers) == 0):
+	case status == 0 && n.Kind == schema.Early && (p.had.Kind == schema.Early || len(p.had.Answers) == 0):
 	case !n.Differs(status, now):
-		n.Kind, n.Cause, n.By, n.Asked = Unchanged, CauseNone, "", nil
+		n.Kind, n.Cause, n.By, n.Asked = schema.Unchanged, schema.CauseNone, "", nil
 	default:
-		if !n.Kind.IsChange() || len(now) == 0 && !n.Kind.holdsNothing() {
-			n.Cause, n.By = CauseCatchingUp, ""
+		if !n.Kind.IsChange() || len(now) == 0 && !n.Kind.HoldsNothing() {
+			n.Cause, n.By = schema.CauseCatchingUp, ""
 		}
-		n.Kind = KindOf(status, n.Was(now), now, n.Cause == CauseEdited)
+		n.Kind = schema.KindOf(status, n.Was(now), now, n.Cause == schema.CauseEdited)
 	}
 	if status == 0 && len(p.had.Answers) > 0 {
 		n.Labels = p.had.Labels

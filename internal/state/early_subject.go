@@ -3,6 +3,8 @@ package state
 import (
 	"hash/maphash"
 	"slices"
+
+	"emberline/internal/schema"
 )
 
 // Readers take what was done under an id for final once that id has a commit. But the result that brings the commit may be
@@ -16,7 +18,7 @@ func (r record) tookEffect() bool { return r.is(tentative) && !r.hasRow() && r.o
 
 // takesBack reports whether a result states what a tentative write under its id may have changed, given that one's record.
 func (o *Overlay) takesBack(c *change, own record) bool {
-	statesRow := func(e Effect) bool { return e.Kind == PutBooking && (e.Booking == "") == own.hasRow() }
+	statesRow := func(e schema.Effect) bool { return e.Kind == schema.PutBooking && (e.Booking == "") == own.hasRow() }
 	switch {
 	case own.hasRow():
 		diverted := o.version(c.key).deed.subject
@@ -25,13 +27,13 @@ func (o *Overlay) takesBack(c *change, own record) bool {
 		return true
 	}
 	did := o.version(c.key).deed
-	same := did.copy == sumOf(c.Position) || did.subject == c.subject() && !c.isForeign() // which leaves the id to the other write
-	return same && (c.Outcome == Booked || c.Outcome == Applied || c.HasSteps() || slices.ContainsFunc(c.Effects, statesRow))
+	same := did.copy == sumOf(c.Position) || did.subject == c.subject() && !c.IsForeign() // which leaves the id to the other write
+	return same && (c.Outcome == schema.Booked || c.Outcome == schema.Applied || c.HasSteps() || slices.ContainsFunc(c.Effects, statesRow))
 }
 
 // noteDeed is for the tentative write at hand.
 func (o *Overlay) noteDeed(c *change) {
-	if c.Outcome != Booked && c.Outcome != Applied {
+	if c.Outcome != schema.Booked && c.Outcome != schema.Applied {
 		return
 	}
 	v := o.version(c.key) // this step has made it, so Undo needs no copy
@@ -40,7 +42,7 @@ func (o *Overlay) noteDeed(c *change) {
 		return
 	case v.hasRow():
 		v.deed.subject = c.diverted()
-	case len(c.Effects) > 0 && c.Effects[0].Kind == AddRevocation:
+	case len(c.Effects) > 0 && c.Effects[0].Kind == schema.AddRevocation:
 		v.deed.subject = c.subject() // only its id says whether it is tentative, and a thief can sign two writes under one name
 	default:
 		v.deed = deed{sumOf(c.Position), c.subject()}
@@ -53,7 +55,7 @@ func (o *Overlay) noteDeed(c *change) {
 // diverted returns a sum of the other bookings that a book has changed, or zero.
 func (c *change) diverted() (sum uint32) {
 	for i := range c.Effects {
-		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != "" && e.Changed {
+		if e := &c.Effects[i]; e.Kind == schema.PutBooking && e.Booking != "" && e.Changed {
 			sum += sumOf(e.Booking)
 		}
 	}
@@ -67,28 +69,28 @@ func sumOf[T comparable](v T) uint32 { return uint32(maphash.Comparable(deedSeed
 
 // subject returns a sum of what a result is about, or zero. A revocation is never replaced, so all of it counts.
 func (c *change) subject() uint32 {
-	sum := func(table EffectKind, id string) uint32 {
+	sum := func(table schema.EffectKind, id string) uint32 {
 		return sumOf(id) + uint32(table)
 	}
 	for i := range c.Effects {
 		switch e := &c.Effects[i]; e.Kind {
-		case PutBooking, CancelBooking:
-			return sum(PutBooking, e.Booking)
-		case CloseWindow: // by a cancel, which another view may have taken for that of a booking
-			return sum(PutBooking, e.Of)
-		case OpenWindow:
-			return sum(OpenWindow, "")
-		case PutResource:
-			if slices.ContainsFunc(c.Effects, func(e Effect) bool { return e.Kind == PutAttributes }) {
-				return sum(PutAttributes, e.Resource.ID)
+		case schema.PutBooking, schema.CancelBooking:
+			return sum(schema.PutBooking, e.Booking)
+		case schema.CloseWindow: // by a cancel, which another view may have taken for that of a booking
+			return sum(schema.PutBooking, e.Of)
+		case schema.OpenWindow:
+			return sum(schema.OpenWindow, "")
+		case schema.PutResource:
+			if slices.ContainsFunc(c.Effects, func(e schema.Effect) bool { return e.Kind == schema.PutAttributes }) {
+				return sum(schema.PutAttributes, e.Resource.ID)
 			}
-			return sum(PutResource, e.Resource.ID)
-		case PutHold:
-			return sum(PutHold, e.Hold.ID)
-		case SwitchHold, PutLimit, PutIncident:
-			return sum(e.Kind, e.entryKey())
-		case AddRevocation:
-			return sumOf(Revoked{Revocation: e.Revocation, By: c.By, Note: e.Note})
+			return sum(schema.PutResource, e.Resource.ID)
+		case schema.PutHold:
+			return sum(schema.PutHold, e.Hold.ID)
+		case schema.SwitchHold, schema.PutLimit, schema.PutIncident:
+			return sum(e.Kind, entryKey(e))
+		case schema.AddRevocation:
+			return sumOf(schema.Revoked{Revocation: e.Revocation, By: c.By, Note: e.Note})
 		}
 	}
 	return 0

@@ -3,6 +3,9 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A booking's record has only the commit of its book. For its history, the tables spool the booking and the commit
@@ -27,7 +30,7 @@ func (v *view) noteEdits(c *change) {
 	}
 	last := c.Booking()
 	for i := range c.Effects {
-		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != last {
+		if e := &c.Effects[i]; e.Kind == schema.PutBooking && e.Booking != last {
 			note(e.Booking)
 		}
 	}
@@ -55,8 +58,8 @@ func (t *Tables) History(id string) (commits []uint64) {
 		commits = append(commits, uint64(r.order))
 	}
 	search := func(batch string) {
-		for in := ReadRow(batch); in.Rest() != ""; {
-			if booking, commit := key(in.word()), in.word(); booking == k {
+		for in := schema.ReadRow(batch); in.Rest() != ""; {
+			if booking, commit := key(in.Fixed32()), in.Fixed32(); booking == k {
 				commits = append(commits, uint64(commit))
 			}
 		}
@@ -68,7 +71,7 @@ func (t *Tables) History(id string) (commits []uint64) {
 			search(shelf.Get(place))
 		}
 	}
-	search(frozen(t.edits.open))
+	search(mem.Frozen(t.edits.open))
 	slices.Sort(commits)
 	return slices.Compact(commits)
 }
@@ -91,46 +94,11 @@ func (t *Tables) editIndex(more int) *editIndex {
 	for ; len(x.batches) < len(t.edits.batches) && more > 0; more-- {
 		n := len(x.batches)
 		x.batches, x.filters = append(x.batches, t.edits.batches[n]), append(x.filters, [128]uint64{})
-		for in := ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.word() {
-			word, bits := editProbe(key(in.word()))
+		for in := schema.ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.Fixed32() {
+			word, bits := editProbe(key(in.Fixed32()))
 			x.filters[n][word] |= bits
 		}
 		t.spend(workPerBatch / 32)
 	}
 	return x
-}
-
-// Edited returns the booking that the write with an id is about if that is an amend, a release or a cancel, and otherwise "".
-// Only a voter keeps the request, and so every replica goes by this. A result of release 0.3.1 may not say.
-func (r *Result) Edited(id string) string {
-	if booking := r.attribute(tagBooking); booking != "" {
-		return booking
-	}
-	// A seen only restates rows for the sake of notices, and its answers are those of no request.
-	own, onlyTells := NameHash(id), false
-	for i := range r.Effects {
-		e := &r.Effects[i]
-		if e.Changed || e.Kind != PutBooking && !e.Kind.OnNotices() || slices.ContainsFunc(e.Notice.Answers, func(a Answer) bool { return a.Request == own }) {
-			return r.Booking()
-		}
-		onlyTells = onlyTells || e.Kind == PutNotice
-	}
-	if onlyTells {
-		return ""
-	}
-	return r.Booking()
-}
-
-// SetBooking records which booking an edit is about, where no effect says so.
-func (r *Result) SetBooking(id string) { r.Attributes = WithAttribute(r.Attributes, tagBooking, id) }
-
-// Changed yields the bookings that the write has made or changed. Its own is empty.
-func (r *Result) Changed(yield func(booking string) bool) {
-	for i := range r.Effects {
-		e := &r.Effects[i]
-		old := e.Kind == MakeBooking || e.Kind == SetSlots || e.Kind == CancelBooking && r.Old
-		if (old || e.Kind == PutBooking && e.Changed && e.Status <= StatusDiverted) && !yield(e.Booking) {
-			return
-		}
-	}
 }

@@ -5,6 +5,9 @@ import (
 	"math/bits"
 	"strings"
 	"unsafe"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // An entry is all that the ledger has of one key: its record, and the parts that only some keys have.
@@ -60,8 +63,8 @@ func readAnnexHead(annex []byte, r *record) (parts uint32, at int) {
 	r.order, r.version, r.seq, r.source = little.Uint32(head[:]), little.Uint32(head[4:]), little.Uint32(head[8:]), sourceNumber(parts>>partKinds)
 	if r.status == spilled {
 		s := annex[at:]
-		r.start, r.bits, r.owner = Minute(little.Uint32(s)), little.Uint32(s[4:]), owner(little.Uint32(s[8:]))
-		r.source, r.status, at = sourceNumber(little.Uint32(s[12:])), Status(s[16]), at+spilledBytes
+		r.start, r.bits, r.owner = schema.Minute(little.Uint32(s)), little.Uint32(s[4:]), owner(little.Uint32(s[8:]))
+		r.source, r.status, at = sourceNumber(little.Uint32(s[12:])), schema.Status(s[16]), at+spilledBytes
 	}
 	return parts % (1 << partKinds), at
 }
@@ -89,7 +92,7 @@ func partAt(annex []byte, at int) (part string, end int) {
 	if at++; size >= 0x80 {
 		size, at = size&0x7f|int(annex[at])<<7, at+1
 	}
-	return frozen(annex[at : at+size]), at + size
+	return mem.Frozen(annex[at : at+size]), at + size
 }
 
 // load needs an entry that is zero.
@@ -131,7 +134,7 @@ func (l *ledger) store(k key, e *entry) {
 	}
 	annex := l.storeRecord(k, &e.record, e.has, size)
 	for left := e.has; left != 0; left &= left - 1 {
-		annex = AppendText(annex, e.parts[bits.TrailingZeros32(left)])
+		annex = schema.AppendText(annex, e.parts[bits.TrailingZeros32(left)])
 	}
 	if e.annex != 0 {
 		l.arena.giveBack(e.annex, e.annexBytes) // only now, since the parts may lie there
@@ -163,7 +166,7 @@ const furtherSlotBytes = 8
 // furtherSlot reads the first of those.
 func furtherSlot(slots string) slotRef {
 	word := little.Uint64([]byte(slots[:furtherSlotBytes]))
-	return slotRef{Minute(word), resourceNumber(word >> 40), uint8(word >> 32)}
+	return slotRef{schema.Minute(word), resourceNumber(word >> 40), uint8(word >> 32)}
 }
 
 // exchangeSlots gives an entry some slots in the place of those that it had. The booking is active if there are any.

@@ -6,6 +6,9 @@ import (
 	"strings"
 
 	"emberline/internal/fold"
+	"emberline/internal/mem"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -18,10 +21,10 @@ type resourceNumber uint32
 
 // A member is one version of a resource. It never changes, so fleets can share it.
 type member struct {
-	Resource
+	schema.Resource
 	sum       uint64 // its part of the state's
 	kindKey   string
-	vector    vector
+	vector    geo.Vector
 	tags      tagList
 	likely    resourceNumber // spares fleet.put a lookup if it is right
 	tentative bool           // put by a tentative write
@@ -74,8 +77,8 @@ func (f *fleet) copy(from *fleet) {
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
-func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: old.tags, windows: old.windows, holds: old.holds, described: old.described}
+func newMember(r *schema.Resource, old *member, lists *tagListTable) *member {
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.Vector(), tags: old.tags, windows: old.windows, holds: old.holds, described: old.described}
 	if len(r.Tags) == 0 || !slices.Equal(r.Tags, old.Tags) {
 		m.tags = lists.intern(r.Tags)
 	}
@@ -90,17 +93,11 @@ func newMember(r *Resource, old *member, lists *tagListTable) *member {
 		m.Kind = strings.Clone(r.Kind)
 		m.kindKey = fold.Key(m.Kind)
 	}
-	m.sum = xxhash.Sum64(AppendResource(make([]byte, 0, 256), r))
+	m.sum = xxhash.Sum64(schema.AppendResource(make([]byte, 0, 256), r))
 	return m
 }
 
 func (m *member) place(n resourceNumber) place { return place{m.vector, n, m.tags} }
-
-// export returns a copy that the caller may keep and modify.
-func (r Resource) export() Resource {
-	r.Tags = slices.Clone(r.Tags)
-	return r
-}
 
 // number needs a resource that is in the fleet.
 func (f *fleet) number(id string) resourceNumber {
@@ -126,7 +123,7 @@ func (f *fleet) put(m *member) (old *member) {
 		}
 	}
 	if old = f.members[n]; old.InService && m.InService && old.kindKey == m.kindKey {
-		if extend(&f.hasLeft, len(f.members)); f.hasLeft[n] == 0 {
+		if mem.Extend(&f.hasLeft, len(f.members)); f.hasLeft[n] == 0 {
 			f.left = append(f.left, old.place(n))
 			f.hasLeft[n] = uint32(len(f.left))
 		}
@@ -223,11 +220,11 @@ func (t *tagListTable) clone() *tagListTable {
 }
 
 func (t *tagListTable) intern(tags []string) tagList {
-	row := AppendTags(make([]byte, 0, 128), tags)
+	row := schema.AppendTags(make([]byte, 0, 128), tags)
 	if n, ok := t.numbers[string(row)]; ok {
 		return n
 	}
-	in := ReadRow(string(row))
+	in := schema.ReadRow(string(row))
 	t.numbers[in.Rest()] = tagList(len(t.lists))
 	list := in.Tags(nil)
 	t.lists, t.keys = append(t.lists, list), append(t.keys, appendKeys(nil, list))
@@ -235,13 +232,13 @@ func (t *tagListTable) intern(tags []string) tagList {
 }
 
 // putResource carries out the put of the write with an id.
-func (v *view) putResource(r *Resource, id, by string) {
+func (v *view) putResource(r *schema.Resource, id, by string) {
 	n, ok := v.fleet.numbers.find(r.ID)
 	v.putResourceAt(n, ok, r, id, by)
 }
 
 // putResourceAt is given the resource's number, if it has one.
-func (v *view) putResourceAt(n resourceNumber, has bool, r *Resource, id, by string) {
+func (v *view) putResourceAt(n resourceNumber, has bool, r *schema.Resource, id, by string) {
 	old := &noMember
 	if has {
 		old = v.fleet.members[n]
@@ -250,7 +247,7 @@ func (v *view) putResourceAt(n resourceNumber, has bool, r *Resource, id, by str
 	}
 	m := newMember(r, old, v.names.tagLists)
 	if !m.InService && m.outage.hash == 0 {
-		m.outage = outage{hash: NameHash(id), by: v.names.owners.intern(by)}
+		m.outage = outage{hash: schema.NameHash(id), by: v.names.owners.intern(by)}
 	}
 	if _, overlaid := v.rows.(*Overlay); overlaid {
 		m.putBy = strings.Clone(id) // or it would keep the whole message that brought the write

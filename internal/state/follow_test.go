@@ -4,29 +4,32 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 // A follower has a decoder of its own. It must take a result just as applyText does, or refuse it, whichever byte is altered.
 func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
-	base, slot, free := New(), Slot{"A", Window{0, 60}, 0}, Slot{"A", Window{60, 120}, 1}
+	base, slot, free := New(), schema.Slot{Resource: "A", Window: schema.Window{Start: 0, End: 60}, Choice: 0}, schema.Slot{Resource: "A", Window: schema.Window{Start: 60, End: 120}, Choice: 1}
 	commit(t, base, put("A"))
 	made := commit(t, base, book(slot))
-	order := Effect{Kind: Order, Parts: 1, Lines: []Line{{8, 2}}}
-	notice := func(booking string) Effect {
-		answers := []Answer{{Own: true, Slots: []Slot{{"A", Window{500, 600}, 0}}}, {Position: Position{7, 3}, Stands: true}}
-		return Effect{Kind: PutNotice, Notice: Notice{Booking: booking, Kind: Moved, Answers: answers}}
+	order := schema.Effect{Kind: schema.Order, Parts: 1, Lines: []schema.Line{{ID: 8, Epoch: 2}}}
+	notice := func(booking string) schema.Effect {
+		answers := []schema.Answer{{Own: true, Slots: []schema.Slot{{Resource: "A", Window: schema.Window{Start: 500, End: 600}, Choice: 0}}}, {Position: schema.Position{Stream: 7, Seq: 3}, Stands: true}}
+		return schema.Effect{Kind: schema.PutNotice, Notice: schema.Notice{Booking: booking, Kind: schema.Moved, Answers: answers}}
 	}
-	told := Result{By: "ana", Given: Credentials{Issued: 5}, Effects: []Effect{edit(made, free), order, notice(made)}}
-	repeat := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusActive, Slots: []Slot{slot}}, notice("")}}
-	want := Effect{Kind: PutWant, Want: Want{Cause: CauseHeld, Asked: []Slot{slot}}}
-	refused := Result{Outcome: Rejected, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true, Request: "E-1"}, want}}
+	told := schema.Result{By: "ana", Given: schema.Credentials{Issued: 5}, Effects: []schema.Effect{edit(made, free), order, notice(made)}}
+	repeat := schema.Result{Outcome: schema.Duplicate, By: "ana", Effects: []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusActive, Slots: []schema.Slot{slot}}, notice("")}}
+	want := schema.Effect{Kind: schema.PutWant, Want: schema.Want{Cause: schema.CauseHeld, Asked: []schema.Slot{slot}}}
+	refused := schema.Result{Outcome: schema.Rejected, By: "ana", Effects: []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusRefused, Changed: true, Request: "E-1"}, want}}
 	refused.SetPlaces("\x02\x04")
-	several := Effect{Kind: Order, Parts: 2, Lines: []Line{{8, 2}, {9, 0}, {7, 1}}}
-	lost := Effect{Kind: PutNotice, Notice: Notice{Booking: made, Kind: Lost, By: "bo", Asked: []Slot{free}, Answers: []Answer{
-		{Position: Position{7, 3}, Commit: 2, Request: 9, Until: 700, To: Credentials{Issued: 5}, Slots: []Slot{{"A", Window{10, 50}, 0}}},
-		{Own: true, Request: 8, Aside: true, Slots: []Slot{free}},
+	several := schema.Effect{Kind: schema.Order, Parts: 2, Lines: []schema.Line{{ID: 8, Epoch: 2}, {ID: 9, Epoch: 0}, {ID: 7, Epoch: 1}}}
+	lost := schema.Effect{Kind: schema.PutNotice, Notice: schema.Notice{Booking: made, Kind: schema.Lost, By: "bo", Asked: []schema.Slot{free}, Answers: []schema.Answer{
+		{Position: schema.Position{Stream: 7, Seq: 3}, Commit: 2, Request: 9, Until: 700, To: schema.Credentials{Issued: 5}, Slots: []schema.Slot{{Resource: "A", Window: schema.Window{Start: 10, End: 50}, Choice: 0}}},
+		{Own: true, Request: 8, Aside: true, Slots: []schema.Slot{free}},
 	}}}
-	noted := edit(made, Slot{"A", Window{10, 50}, 0})
+	noted := edit(made, schema.Slot{Resource: "A", Window: schema.Window{Start: 10, End: 50}, Choice: 0})
 	noted.Note = "n"
 	numbered := book(free)
 	numbered.Request, numbered.Noted, numbered.Maker = "E-1", "w:1", "bo"
@@ -36,18 +39,18 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	handedOver.Owner, handedOver.Maker = "bo", "ana"
 	// In these tables the booking has a notice, a reach, a number and an order that waits.
 	worn := base.Fork()
-	first := edit(made, Slot{"A", Window{0, 50}, 1}, Slot{"A", Window{200, 300}, 0})
+	first := edit(made, schema.Slot{Resource: "A", Window: schema.Window{Start: 0, End: 50}, Choice: 1}, schema.Slot{Resource: "A", Window: schema.Window{Start: 200, End: 300}, Choice: 0})
 	first.Request = "E-9"
-	commit(t, worn, first, Effect{Kind: Order, Parts: 1, Lines: []Line{{8, 1}, {6, 3}}}, lost)
+	commit(t, worn, first, schema.Effect{Kind: schema.Order, Parts: 1, Lines: []schema.Line{{ID: 8, Epoch: 1}, {ID: 6, Epoch: 3}}}, lost)
 	portray := func(s *Tables, err error) (all []any) {
-		s.settleOrder(Target{ResourceTable, "A"})
-		s.settleOrder(Target{BookingTable, made})
+		s.settleOrder(schema.Target{Table: schema.ResourceTable, ID: "A"})
+		s.settleOrder(schema.Target{Table: schema.BookingTable, ID: made})
 		for _, id := range []string{made, "w:4", "resource/A"} {
 			row, _ := s.Row(id)
 			known, _ := s.Lookup(id)
 			k, r := s.find(id)
 			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r),
-				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(requests, s.keyOf(string(appendRequestName(nil, "", row.Request)))))
+				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(requests, s.keyOf(string(schema.AppendRequestName(nil, "", row.Request)))))
 			for h := range heads(s.notices(k)) {
 				all = append(all, h.kind, h.span, s.names.owners.labels(h.owner))
 			}
@@ -56,8 +59,8 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	}
 	for _, result := range []string{
 		resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode(),
-		resultOf(edit(made), lost, several, Effect{Kind: PutWant}), resultOf(noted, lost, want), resultOf(put("A"), several),
-		resultOf(edit(made), order, Effect{Kind: PutWant}), refused.Encode(), resultOf(handedOver),
+		resultOf(edit(made), lost, several, schema.Effect{Kind: schema.PutWant}), resultOf(noted, lost, want), resultOf(put("A"), several),
+		resultOf(edit(made), order, schema.Effect{Kind: schema.PutWant}), refused.Encode(), resultOf(handedOver),
 		resultOf(numbered, want), resultOf(renumbered, order),
 	} {
 		for _, id := range []string{"w:4", made} {
@@ -66,7 +69,7 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 					altered := result[:at] + string([]byte{result[at] + delta}) + result[at+1:]
 					for _, from := range []*Tables{base, worn} {
 						short, long := from.Fork(), from.Fork()
-						equal(t, fmt.Sprintf("%s, %q", id, altered), portray(short, short.Apply(4, 1, 4, id, altered)), portray(long, long.applyText(4, Position{1, 4}, id, altered)))
+						expect.Equal(t, fmt.Sprintf("%s, %q", id, altered), portray(short, short.Apply(4, 1, 4, id, altered)), portray(long, long.applyText(4, schema.Position{Stream: 1, Seq: 4}, id, altered)))
 					}
 				}
 			}

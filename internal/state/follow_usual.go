@@ -1,5 +1,10 @@
 package state
 
+import (
+	"emberline/internal/mem"
+	"emberline/internal/schema"
+)
+
 // Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
 // For those a follower goes from numbers straight to the booking's entry, past the forty calls that view.apply makes.
 // journal/applying-in-half-the-time.md has the figures.
@@ -15,33 +20,33 @@ type usualCommit struct {
 	labels          owner
 	source          sourceNumber
 	attributes      string
-	tail            Effect // the row from its note on
+	tail            schema.Effect // the row from its note on
 
 	hasOrder, hasWant bool
-	parts             Parts
-	lines             []Line
+	parts             schema.Parts
+	lines             []schema.Line
 	notice            packedNotice // without a row if there is none
-	want              Want
+	want              schema.Want
 
 	// Scratch space.
 	entry                entry
 	had                  []grant
-	slots                []Slot
-	spelled              []Line
+	slots                []schema.Slot
+	spelled              []schema.Line
 	edit, orders, wanted []byte
 }
 
 // applyUsual reports false if it has left the commit alone.
 func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	u, l := &f.usual, &f.ledger
-	if s.row&rowChanged == 0 || s.outcome >= Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
+	if s.row&schema.RowChanged == 0 || s.outcome >= schema.Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
 		return false
 	}
-	e, status := &u.entry, Status(s.row&statusFlags)
+	e, status := &u.entry, schema.Status(s.row&schema.StatusFlags)
 	own := record{order: uint32(commit), bits: known}
 	if e.reset(); u.booking == "" {
 		e.record = own
-	} else if own = f.ownRecord(own, s.outcome, s.cause, u.by); status == StatusRefused || !f.loadUsual(s.key, e) {
+	} else if own = f.ownRecord(own, s.outcome, s.cause, u.by); status == schema.StatusRefused || !f.loadUsual(s.key, e) {
 		return false
 	}
 	if f.firstTaken(s.key, u.grants) >= 0 {
@@ -50,16 +55,16 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 
 	r := e.record
 	u.had = f.appendHeld(u.had[:0], r, e.parts[furtherSlots])
-	if r.status == StatusActive && status == StatusActive && isWithin(u.grants, u.had) {
+	if r.status == schema.StatusActive && status == schema.StatusActive && isWithin(u.grants, u.had) {
 		own.setVersion(f.taker(s.key, r))
 	}
 	r.setRow(u.labels, status, s.key, s.own)
 	notices := e.parts[noticeList]
-	if s.row&rowKnown != 0 {
+	if s.row&schema.RowKnown != 0 {
 		r.source, r.seq, notices = u.source, uint32(s.seq), ""
 	}
 	if len(u.notice.row) > 0 {
-		notices = frozen(u.notice.row)
+		notices = mem.Frozen(u.notice.row)
 	}
 	f.countSlots(or(u.booking, u.id), u.had, u.grants)
 	if f.moveClaims(e, s.key, r, u.had, u.grants); len(u.notice.row) > 0 {
@@ -71,7 +76,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	}
 	if r.is(cancelled) && e.parts[orders.part()] != "" {
 		u.orders = appendDropped(u.orders[:0], e.parts[orders.part()])
-		e.setPart(orders.part(), frozen(u.orders))
+		e.setPart(orders.part(), mem.Frozen(u.orders))
 	}
 	if e.setPart(requests.part(), u.tail.Request); u.hasOrder || u.hasWant {
 		f.addWord(s, e)
@@ -82,16 +87,16 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.writes.key(s.own)
 		f.noteEdit(s.key, commit)
 	}
-	if l.texts = l.texts[:0]; status == StatusActive && (u.tail.Request != "" || !s.rowIsCounted()) && endOfGrants(u.grants) > f.season.Before {
+	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !s.rowIsCounted()) && endOfGrants(u.grants) > f.season.Before {
 		f.nameRequest(or(u.booking, u.id), f.from.glossary.text(incidentTerm, s.incident), u.tail.Request)
 	}
 	if u.hasOrder {
-		f.recordOrder(Target{BookingTable, u.booking}, u.by, u.id, u.parts, u.lines)
+		f.recordOrder(schema.Target{Table: schema.BookingTable, ID: u.booking}, u.by, u.id, u.parts, u.lines)
 	}
 	if u.hasWant {
 		c := &f.current
 		c.Attributes = u.attributes
-		f.hearWant(c, or(u.booking, u.id), &u.want, Word{By: u.by, ID: u.id, Lines: u.lines})
+		f.hearWant(c, or(u.booking, u.id), &u.want, schema.Word{By: u.by, ID: u.id, Lines: u.lines})
 	}
 	f.noteClient(s)
 	return true
@@ -110,8 +115,8 @@ func (f *follower) loadUsual(k key, e *entry) bool {
 	} else if f.ledger.load(k, e); !e.hasRow() || e.parts[needs.part()] != "" {
 		return false
 	} else if notices := e.parts[noticeList]; notices != "" {
-		all := ReadRow(notices)
-		first := ReadRow(all.Text())
+		all := schema.ReadRow(notices)
+		first := schema.ReadRow(all.Text())
 		o := owner(first.Uint64())
 		return all.Done() && (o == f.usual.labels || f.names.owners.name(o) == f.usual.by)
 	}
@@ -127,26 +132,26 @@ func (f *follower) addWord(s *followStep, e *entry) {
 	if u.hasOrder = u.hasOrder && u.booking != ""; u.hasOrder {
 		if row, ok := f.orderWith(f.row[:0], e.parts[orders.part()], u.parts, u.edit, entries); ok {
 			f.row, u.hasOrder = row, false
-			e.setPart(orders.part(), frozen(row))
+			e.setPart(orders.part(), mem.Frozen(row))
 		}
 	}
 	if !u.hasWant || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
 		return
 	}
-	id, labels := or(u.booking, u.id), Labels{Owner: u.by, Incident: f.from.glossary.text(incidentTerm, s.incident)}
-	if (s.rowIsCounted() || NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
+	id, labels := or(u.booking, u.id), schema.Labels{Owner: u.by, Incident: f.from.glossary.text(incidentTerm, s.incident)}
+	if (s.rowIsCounted() || schema.NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
 		f.locate(&u.want, u.attributes)
-		if u.want.Cause == CauseDiverted || u.booking == "" {
+		if u.want.Cause == schema.CauseDiverted || u.booking == "" {
 			u.edit = u.edit[:0]
 		}
 		u.wanted, u.hasWant = appendFirstWant(u.wanted[:0], s.key, u.labels, u.edit, &u.want), false
-		if e.setPart(needs.part(), frozen(u.wanted)); len(u.want.Asked) > 0 {
+		if e.setPart(needs.part(), mem.Frozen(u.wanted)); len(u.want.Asked) > 0 {
 			f.spoolWantOf(s.key, u.labels, &u.want)
 		}
 	}
 }
 
-// clientHash is the first that hashClient returns.
+// clientHash is the first that HashClient returns.
 func (f *follower) clientHash(s *followStep) uint32 {
 	if !s.has(formCounted) {
 		return 0
@@ -154,23 +159,23 @@ func (f *follower) clientHash(s *followStep) uint32 {
 	m := &f.meanings.clients[s.client]
 	if m.orderHash == 0 || m.author != s.author {
 		m.author = s.author
-		m.orderHash, _ = hashClient(f.usual.by, f.usual.id)
+		m.orderHash, _ = schema.HashClient(f.usual.by, f.usual.id)
 	}
 	return m.orderHash
 }
 
 func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	u, n := &f.usual, f.from
-	if t := &u.tail; s.has(formTail) || s.row >= rowRare || t.Status != 0 {
+	if t := &u.tail; s.has(formTail) || s.row >= schema.RowRare || t.Status != 0 {
 		t.Note, t.Owner, t.Maker, t.Noted, t.Version, t.Made, t.Request, t.Status = "", "", "", "", "", 0, "", 0
 		if !f.readUsualTail(s) {
 			return false
 		}
 	}
 	f.ids = n.appendID(f.ids[:0], s.numberedCommit)
-	if u.id, u.booking = frozen(f.ids), ""; s.has(formTarget) {
+	if u.id, u.booking = mem.Frozen(f.ids), ""; s.has(formTarget) {
 		f.ids = n.appendBooking(f.ids, s.numberedCommit)
-		u.booking = frozen(f.ids[len(u.id):])
+		u.booking = mem.Frozen(f.ids[len(u.id):])
 	}
 	if s.has(formTarget) == (s.key == s.own) {
 		return false
@@ -182,21 +187,21 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	}
 	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.has(formOrder), false, s.parts, n.linesOf(s.numberedCommit), u.notice.row[:0]
 	if s.has(formRest) || s.effects != s.numberedEffects() {
-		return f.readUsualRest(s) && u.parts&ByPlan == 0
+		return f.readUsualRest(s) && u.parts&schema.ByPlan == 0
 	}
 	u.attributes = ""
-	return u.parts&ByPlan == 0
+	return u.parts&schema.ByPlan == 0
 }
 
 // readUsualTail leaves the tail a status if it has read anything. It gives up at a row that is not the author's, or that an earlier write has made so.
 func (f *follower) readUsualTail(s *followStep) bool {
 	if !s.has(formTail) {
-		return s.row < rowRare
+		return s.row < schema.RowRare
 	}
-	t, in := &f.usual.tail, ReadRow(f.from.text(s.tail, s.rest))
-	t.setRowFlags(s.row)
-	t.Slots = resize(t.Slots, int(s.slots)) // only their number is checked
-	in.bookingTail(t, s.row)
+	t, in := &f.usual.tail, schema.ReadRow(f.from.text(s.tail, s.rest))
+	t.SetRowFlags(s.row)
+	t.Slots = mem.Resize(t.Slots, int(s.slots)) // only their number is checked
+	in.BookingTail(t, s.row)
 	return in.Done() && t.Owner == "" && t.Version == "" && (t.Made == 0 || s.has(formTarget))
 }
 
@@ -206,25 +211,26 @@ func (s *shape) rowIsCounted() bool {
 }
 
 func (f *follower) readUsualRest(s *followStep) bool {
-	u, in := &f.usual, ReadRow(f.from.text(s.rest, s.end))
+	u, in := &f.usual, schema.ReadRow(f.from.text(s.rest, s.end))
 	for range s.effects - s.numberedEffects() {
-		kind, size := EffectKind(in.Byte()), len(in.Text())
+		kind, text := schema.EffectKind(in.Byte()), in.Text()
 		// It has the texts that follow as well, so that it can read whole words to the end.
-		fields := RowReader{row: frozen(f.from.texts[s.rest:]), at: in.at - size}
-		switch {
-		case kind == PutNotice && len(u.notice.row) == 0:
+		fields := schema.ReadRow(mem.Frozen(f.from.texts[s.rest:]))
+		switch fields.Seek(in.Offset() - len(text)); {
+		case kind == schema.PutNotice && len(u.notice.row) == 0:
 			f.packNotice(s, &fields)
-		case kind == Order && !u.hasOrder:
-			u.hasOrder, u.parts, u.spelled = true, Parts(fields.Byte()), fields.Lines(u.spelled)
+		case kind == schema.Order && !u.hasOrder:
+			u.hasOrder, u.parts, u.spelled = true, schema.Parts(fields.Byte()), fields.Lines(u.spelled)
 			u.lines = u.spelled
-		case kind == PutWant && !u.hasWant:
-			u.hasWant, fields.row = true, fields.row[:in.at]
-			fields.want(&u.want)
+		case kind == schema.PutWant && !u.hasWant:
+			u.hasWant, fields = true, schema.ReadRow(in.Span(0, in.Offset())) // a want runs to the end of its reader
+			fields.Seek(in.Offset() - len(text))
+			fields.Want(&u.want)
 			fields.Require(u.want.Booking == "")
 		default:
 			return false
 		}
-		if in.failed || fields.failed || fields.at != in.at {
+		if in.Failed() || fields.Failed() || fields.Offset() != in.Offset() {
 			return false
 		}
 	}
@@ -232,22 +238,22 @@ func (f *follower) readUsualRest(s *followStep) bool {
 		return true
 	}
 	in.Attributes()
-	return in.Done() && (u.booking != "" || attributeIn(u.attributes, tagBooking) == "")
+	return in.Done() && (u.booking != "" || schema.AttributeIn(u.attributes, schema.TagBooking) == "")
 }
 
 // applyPut is applyUsual for the put of a resource, with at most an order.
 func (f *follower) applyPut(s *followStep, commit uint64) bool {
-	e, in := &f.put, ReadRow(f.from.text(s.tail, s.rest))
-	if in.resourceFields(e); !in.Done() || s.outcome != Applied || s.effects != s.numberedEffects() || s.has(formRest) || !f.ledger.isBlank(s.own) {
+	e, in := &f.put, schema.ReadRow(f.from.text(s.tail, s.rest))
+	if in.ResourceFields(e); !in.Done() || s.outcome != schema.Applied || s.effects != s.numberedEffects() || s.has(formRest) || !f.ledger.isBlank(s.own) {
 		return false
 	}
 	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
 	u, n := &f.usual, f.meanings.resources[s.target].number-1
-	u.id, u.by, e.ID = frozen(f.ids), f.by(s), f.fleet.members[n].ID
+	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.members[n].ID
 	f.writes.key(s.own)
 	f.ledger.storeRecord(s.own, &record{order: uint32(commit), bits: known}, 0, annexHeadBytes)
-	if f.putResourceAt(n, true, e, u.id, u.by); s.parts&ByPlan != 0 {
-		f.recordOrder(Target{ResourceTable, e.ID}, u.by, u.id, s.parts, f.from.linesOf(s.numberedCommit))
+	if f.putResourceAt(n, true, e, u.id, u.by); s.parts&schema.ByPlan != 0 {
+		f.recordOrder(schema.Target{Table: schema.ResourceTable, ID: e.ID}, u.by, u.id, s.parts, f.from.linesOf(s.numberedCommit))
 	} else if s.has(formOrder) {
 		var entries int
 		u.edit, entries = f.names.lines.appendEdit(u.edit[:0], f.clientHash(s), s.counter, u.by, f.from.linesOf(s.numberedCommit))

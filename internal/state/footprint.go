@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
+)
 
 // A Footprint is what one step of an overlay has read and changed. Its write would get the same result again for as long as
 // nothing that it has read differs; see Drift. The zero Footprint stands for one that has read and changed everything.
@@ -14,7 +19,7 @@ type Footprint struct {
 	touches []touch // those that it has read, and then those that it has changed
 	reads   int
 	areas   []area
-	passed  []Position // how far it has found some streams to be
+	passed  []schema.Position // how far it has found some streams to be
 	redo    redoLog
 
 	knowsReads, knowsWrites bool
@@ -28,7 +33,7 @@ type touch struct {
 	kind   touchKind
 	chain  Chain  // that has read or changed it; see Round
 	number uint32 // a key, a resourceNumber or a hash
-	Window
+	schema.Window
 }
 
 type touchKind uint8
@@ -45,9 +50,9 @@ const (
 
 // An area is where a search has found nothing free but the candidates that it has yielded.
 type area struct {
-	centre vector
-	reach  Distance
-	Window
+	centre geo.Vector
+	reach  geo.Distance
+	schema.Window
 	kind   string // its fold.Key
 	search uint64 // its number
 	self   key    // the booking whose slots count as free
@@ -111,7 +116,7 @@ func (ts *Touches) name(name string) {
 	}
 }
 
-func (ts *Touches) slot(n resourceNumber, w Window) {
+func (ts *Touches) slot(n resourceNumber, w schema.Window) {
 	if ts != nil {
 		ts.add(touch{kind: ofSlot, number: uint32(n), Window: w})
 	}
@@ -130,9 +135,9 @@ func (ts *Touches) service(n resourceNumber) {
 }
 
 // effect counts any effect as a change to everything, unless its rows are known to be told apart.
-func (ts *Touches) effect(kind EffectKind) {
+func (ts *Touches) effect(kind schema.EffectKind) {
 	switch kind {
-	case PutBooking, PutNotice, PutTelling, PutWant, PutRequest, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
+	case schema.PutBooking, schema.PutNotice, schema.PutTelling, schema.PutWant, schema.PutRequest, schema.Order, schema.CancelBooking, schema.PutResource, schema.Step, schema.Cover, schema.Doubt, schema.Unsettle, schema.Contest:
 	default:
 		ts.all()
 	}
@@ -175,7 +180,7 @@ func (t *Tables) NoteChanges(ts *Touches) { t.writes = ts }
 type tracing struct {
 	reads, writes Touches
 	areas         []area
-	passed        []Position
+	passed        []schema.Position
 	redo          redoLog
 	numbered      bool
 	step          int      // the overlay had so many before it

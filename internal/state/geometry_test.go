@@ -5,64 +5,37 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
-func haversine(a, b Point) float64 {
-	const radians = math.Pi / 180 / Degree
+// haversine measures in floating point, and so shares nothing with package geo.
+func haversine(a, b geo.Point) float64 {
+	const radians = math.Pi / 180 / geo.Degree
 	latA, latB := float64(a.Lat)*radians, float64(b.Lat)*radians
 	north, east := math.Sin((latB-latA)/2), math.Sin((float64(b.Lon)-float64(a.Lon))*radians/2)
 	h := min(north*north+math.Cos(latA)*math.Cos(latB)*east*east, 1)
 	return 2 * 6_371_000 * math.Atan2(math.Sqrt(h), math.Sqrt(1-h))
 }
 
-func TestDistanceAgreesWithHaversine(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 0))
-	spread := func(limit float64) float64 { return (2*rng.Float64() - 1) * limit }
-	for range 20_000 {
-		lat := oneOf(rng, spread(90), spread(90), 90, -90, 89.9999, 0)
-		lon := oneOf(rng, spread(180), spread(180), 180, -180, 179.9999)
-		step := math.Pow(10, spread(4.5)-2) // from centimetres to the far side
-		a := PointAt(lat, lon)
-		if rng.IntN(20) == 0 {
-			lat, lon = -lat, lon+180
-		}
-		b := PointAt(min(max(lat+spread(step), -90), 90), math.Remainder(lon+spread(step), 360))
-		d, want := a.vector().distanceTo(b.vector()), haversine(a, b)
-		if got := d.Metres(); math.Abs(float64(got)-want) > 1 {
-			t.Fatalf("%v to %v: got %d m, want %.2f", a, b, got, want)
-		}
-		if d > reach(uint32(math.Ceil(want))) || want >= 2 && d <= reach(uint32(want-0.1)) {
-			t.Fatalf("%v to %v: a limit next to %.2f m is on the wrong side", a, b, want)
-		}
-	}
-}
-
-func TestLimitIsInclusiveDespiteRounding(t *testing.T) {
-	const metresPerDegree = 6_371_000 * math.Pi / 180
-	for metres := uint32(1000); metres <= 100_000; metres += 1000 {
-		a, b := PointAt(44.06, -121.31), PointAt(44.06+float64(metres)/metresPerDegree, -121.31)
-		if a.vector().distanceTo(b.vector()) > reach(metres) {
-			t.Errorf("a place %d m away is not within %[1]d m", metres)
-		}
-	}
-}
-
 // The heap and the band only do real work in a fleet larger than the model test has.
 func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 0))
 	for _, centre := range [][2]float64{{44, -121}, {89.95, 0}, {-10, 180}} {
-		near := func() Point {
-			return PointAt(min(centre[0]+0.1*rng.NormFloat64(), 90), math.Remainder(centre[1]+0.1*rng.NormFloat64(), 360))
+		near := func() geo.Point {
+			return geo.PointAt(min(centre[0]+0.1*rng.NormFloat64(), 90), math.Remainder(centre[1]+0.1*rng.NormFloat64(), 360))
 		}
-		s, fleet := New(), map[string]Point{}
+		s, fleet := New(), map[string]geo.Point{}
 		for range 2000 {
-			r := Resource{ID: fmt.Sprint("T-", rng.IntN(500)), Kind: "tender", At: near(), InService: true}
-			commit(t, s, Effect{Kind: PutResource, Resource: r})
+			r := schema.Resource{ID: fmt.Sprint("T-", rng.IntN(500)), Kind: "tender", At: near(), InService: true}
+			commit(t, s, schema.Effect{Kind: schema.PutResource, Resource: r})
 			fleet[r.ID] = r.At
 		}
 		for range 20 {
 			at, previous, within := near(), 0.0, 0
-			free := s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, Rank{}, len(fleet))
+			free := s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: schema.Window{Start: 0, End: 60}}, nil, Rank{}, len(fleet))
 			for _, r := range free {
 				metres := haversine(at, fleet[r.ID])
 				if metres < previous-0.1 {
@@ -75,9 +48,9 @@ func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 					within++
 				}
 			}
-			equal(t, "number in reach", len(free), within)
+			expect.Equal(t, "number in reach", len(free), within)
 			if len(free) > 5 {
-				equal(t, "a page", s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, free[1].Rank, 3), free[2:5])
+				expect.Equal(t, "a page", s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: schema.Window{Start: 0, End: 60}}, nil, free[1].Rank, 3), free[2:5])
 			}
 		}
 	}

@@ -3,6 +3,9 @@ package state
 import (
 	"errors"
 	"math"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A Glossary has the terms that numbered commits refer to: the names that a log repeats, and the shapes of its results.
@@ -51,13 +54,13 @@ type termSpan uint32
 
 // A shape is the outline of a result.
 type shape struct {
-	outcome Outcome
-	cause   Cause
+	outcome schema.Outcome
+	cause   schema.Cause
 	flags   byte // of the result, with its need
 	effects byte
 	row     byte // the flags of its booking's row
 	slots   byte
-	parts   Parts // of its order
+	parts   schema.Parts // of its order
 	lines   byte
 	form    byte
 }
@@ -85,14 +88,14 @@ func (s *shape) isSound() bool {
 	switch {
 	case s.has(formWhole):
 		return *s == shape{form: s.form} && s.form&^formCounted == formWhole|formRest
-	case s.outcome > Duplicate || s.flags&resultTimed == 0 || s.flags%resultGiven >= NeedsMax || s.effects >= 0x80 || s.effects < s.numberedEffects():
+	case s.outcome > schema.Duplicate || s.flags&schema.ResultTimed == 0 || s.flags%schema.ResultGiven >= schema.NeedsMax || s.effects >= 0x80 || s.effects < s.numberedEffects():
 		return false
-	case s.lines > LinesMax || s.lines > 0 && !s.has(formOrder):
+	case s.lines > schema.LinesMax || s.lines > 0 && !s.has(formOrder):
 		return false
 	case s.has(formPut):
 		return s.row|s.slots == 0 && !s.has(formTarget|formCountedTarget)
 	}
-	return s.slots <= SlotsMax && rowFits(s.row, int(s.slots)) && (s.has(formTarget) || !s.has(formCountedTarget))
+	return s.slots <= schema.SlotsMax && schema.RowFits(s.row, int(s.slots)) && (s.has(formTarget) || !s.has(formCountedTarget))
 }
 
 func (s *shape) numberedEffects() byte { return 1 + s.form/formOrder&1 }
@@ -125,8 +128,8 @@ func (g *Glossary) Extend(definitions string) (*Glossary, error) {
 	if longer.edition.size != len(longer.definitions) {
 		return nil, errGlossary
 	}
-	for in := ReadRow(definitions); in.Rest() != ""; {
-		if kind, text := termKind(in.Byte()), in.take(uint64(in.Byte())); in.failed || !longer.define(kind, text) {
+	for in := schema.ReadRow(definitions); in.Rest() != ""; {
+		if kind, text := termKind(in.Byte()), in.Take(uint64(in.Byte())); in.Failed() || !longer.define(kind, text) {
 			return nil, errGlossary
 		}
 	}
@@ -138,9 +141,9 @@ func (g *Glossary) define(kind termKind, text string) bool {
 	if kind >= termKinds || len(text) > termBytesMax || len(g.terms[kind]) == termsMax || len(g.definitions)+2+len(text) > GlossaryBytesMax {
 		return false
 	}
-	switch in := ReadRow(text); kind {
+	switch in := schema.ReadRow(text); kind {
 	case shapeTerm:
-		s := shape{Outcome(in.Byte()), Cause(in.Byte()), in.Byte(), in.Byte(), in.Byte(), in.Byte(), Parts(in.Byte()), in.Byte(), in.Byte()}
+		s := shape{schema.Outcome(in.Byte()), schema.Cause(in.Byte()), in.Byte(), in.Byte(), in.Byte(), in.Byte(), schema.Parts(in.Byte()), in.Byte(), in.Byte()}
 		if !in.Done() || !s.isSound() {
 			return false
 		}
@@ -150,7 +153,7 @@ func (g *Glossary) define(kind termKind, text string) bool {
 			return false
 		}
 	case givenTerm:
-		if in.credentials() == (Credentials{}) || !in.Done() {
+		if in.Credentials() == (schema.Credentials{}) || !in.Done() {
 			return false
 		}
 	}
@@ -167,7 +170,7 @@ func (g *Glossary) text(kind termKind, n term) string { return g.textAt(g.terms[
 
 // textAt needs one of the glossary's own spans.
 func (g *Glossary) textAt(span termSpan) string {
-	return frozen(g.definitions)[span>>8:][:span&0xff]
+	return mem.Frozen(g.definitions)[span>>8:][:span&0xff]
 }
 
 func (g *Glossary) stream(n term) uint64 { return little.Uint64(g.bytes(streamTerm, n)) }

@@ -5,20 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/schema"
+
 	"github.com/cespare/xxhash/v2"
 )
 
-// HoldTerms are what a dispatcher says of a hold.
-type HoldTerms struct {
-	ID, Site  string
-	Resources []string
-	Window         // of the slots that it covers
-	Always    bool // otherwise it is in force only while its site is cut off
-}
-
 // A Hold sets resources aside for a site. Package booking says what that means. A caller must not change one.
 type Hold struct {
-	HoldTerms
+	schema.HoldTerms
 	InForce   bool
 	Version   string // the id of the write that last put or switched it
 	By, Note  string // of the last put
@@ -33,7 +27,7 @@ type Hold struct {
 	// Yields lists the latest bookings that have diverted slots from it since it was opened.
 	Yields []string
 	// Keepers must answer before it is stood down.
-	Keepers []Keeper
+	Keepers []schema.Keeper
 }
 
 // Binds reports whether the hold keeps others out.
@@ -60,71 +54,44 @@ type FormerHold struct {
 
 // Limits on holds.
 const (
-	HoldResourcesMax = 1000 // of one hold
-	YieldsMax        = 256
-	formerHoldsMax   = 4096 // the latest are kept
-)
-
-// The effects on holds.
-const (
-	// PutHold adds or replaces a hold, or removes it if it has no resources. It uses Hold, InForce, Note and Secret.
-	PutHold EffectKind = 9 + iota
-	// SwitchHold puts a hold in force or stands it down. It uses Of and InForce.
-	SwitchHold
-	// YieldHold records that the write's own booking has diverted a slot from a hold. It uses Of.
-	YieldHold
+	YieldsMax      = 256
+	formerHoldsMax = 4096 // the latest are kept
 )
 
 // A holdRef is a hold as one of its resources has it.
 type holdRef struct {
 	id string
-	Window
-}
-
-// AppendHoldTerms appends all the fields of h.
-func AppendHoldTerms(b []byte, h *HoldTerms) []byte {
-	b = AppendTags(AppendText(AppendText(b, h.ID), h.Site), h.Resources)
-	return appendFlag(binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.Start)), uint64(h.End)), h.Always)
-}
-
-// HoldTerms reads what AppendHoldTerms wrote.
-func (in *RowReader) HoldTerms() *HoldTerms {
-	h := &HoldTerms{ID: in.Text(), Site: in.Text(), Resources: make([]string, in.Count(HoldResourcesMax))}
-	for i := range h.Resources {
-		h.Resources[i] = in.Text()
-	}
-	h.Start, h.End, h.Always = Minute(in.Uint32()), Minute(in.Uint32()), in.Count(1) == 1
-	return h
+	schema.Window
 }
 
 func (h *Hold) hash() uint64 {
 	if h == nil {
 		return 0
 	}
-	return xxhash.Sum64(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce))
+	return xxhash.Sum64(schema.AppendFlag(schema.AppendHoldTerms(nil, &h.HoldTerms), h.InForce))
 }
 
 // changeHold carries out an effect on a hold.
-func (v *view) changeHold(c *change, e *Effect) {
+func (v *view) changeHold(c *change, e *schema.Effect) {
 	var h Hold
-	if e.Kind == PutHold {
-		in := ReadRow(string(AppendHoldTerms(nil, e.Hold))) // a copy that keeps no block alive
+	if e.Kind == schema.PutHold {
+		in := schema.ReadRow(string(schema.AppendHoldTerms(nil, e.Hold))) // a copy that keeps no block alive
 		h = Hold{HoldTerms: *in.HoldTerms(), By: strings.Clone(c.By), Note: strings.Clone(e.Note), Secret: strings.Clone(e.Secret)}
 	} else {
 		h = *v.holds.get(e.Of)
 	}
-	if e.Kind == YieldHold {
+	if e.Kind == schema.YieldHold {
 		h.Yields = append(slices.Clip(h.Yields[max(len(h.Yields)+1-YieldsMax, 0):]), strings.Clone(c.id))
 		v.rows.onUndo(v.holds.set(h.ID, &h))
 		return
 	}
 	here := v.known(c.key, v.rows.record(c.key)).Place()
-	if e.Kind == KeepHold {
+	if e.Kind == schema.KeepHold {
 		h.setKeepers(e, here)
 		v.rows.onUndo(v.holds.set(h.ID, &h))
 		return
 	}
-	if e.Kind == PutHold || !e.InForce {
+	if e.Kind == schema.PutHold || !e.InForce {
 		h.Opened, h.Yields, h.Presumed = here, nil, false
 		if t, committed := v.rows.(*Tables); committed {
 			t.rememberHold(h.ID)
@@ -136,7 +103,7 @@ func (v *view) changeHold(c *change, e *Effect) {
 	h.switchKeepers(here, v.Bars)
 	_, overlaid := v.rows.(*Overlay)
 	h.Version, h.Tentative, h.Early = strings.Clone(c.id), v.tentative, overlaid && !v.tentative
-	v.setHold(&h, e.Kind == PutHold)
+	v.setHold(&h, e.Kind == schema.PutHold)
 }
 
 func (t *Tables) rememberHold(id string) {
@@ -194,7 +161,7 @@ func (v *view) Holds() []*Hold { return v.holds.all() }
 func (v *view) HoldCount() int { return v.holds.count }
 
 // HoldsOn implements Reader.
-func (v *view) HoldsOn(resource string, w Window) []*Hold {
+func (v *view) HoldsOn(resource string, w schema.Window) []*Hold {
 	v.held = v.held[:0]
 	if n, ok := v.fleet.numbers.find(resource); ok {
 		for _, ref := range v.fleet.members[n].holds {
@@ -220,15 +187,15 @@ func (t *tape) holds(s *Tables) {
 		if !t.loading {
 			h = **row
 		}
-		terms := appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)
+		terms := schema.AppendFlag(schema.AppendHoldTerms(nil, &h.HoldTerms), h.InForce)
 		if len(h.Keepers) > 0 { // a base from before level 4 has none
-			terms = AppendKeepers(terms, h.Keepers)
+			terms = schema.AppendKeepers(terms, h.Keepers)
 			for _, k := range h.Keepers {
 				terms = binary.AppendUvarint(terms, k.Since)
 			}
 		}
-		in := ReadRow(string(terms))
-		for _, text := range [...]*string{&in.row, &h.Version, &h.By, &h.Note, &h.Secret} {
+		fields := string(terms)
+		for _, text := range [...]*string{&fields, &h.Version, &h.By, &h.Note, &h.Secret} {
 			t.text(text)
 		}
 		t.long(&h.Opened)
@@ -236,8 +203,9 @@ func (t *tape) holds(s *Tables) {
 		if list(t, &h.Yields, t.text); !t.loading {
 			return
 		}
+		in := schema.ReadRow(fields)
 		if h.HoldTerms, h.InForce = *in.HoldTerms(), in.Count(1) == 1; in.Rest() != "" {
-			h.Keepers = in.Keepers(KeepersMax + KeepersNamedMax)
+			h.Keepers = in.Keepers(schema.KeepersMax + schema.KeepersNamedMax)
 			for i := range h.Keepers {
 				h.Keepers[i].Since = in.Uint64()
 			}

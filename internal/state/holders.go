@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+
+	"emberline/internal/schema"
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
@@ -17,7 +19,7 @@ type listRows interface {
 	// the bookings whose commits are outside a range, which it asks for now and then.
 	ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record]
 	ownPostings() iter.Seq[posting]
-	ownSlots() iter.Seq2[resourceNumber, Window]
+	ownSlots() iter.Seq2[resourceNumber, schema.Window]
 }
 
 func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
@@ -97,11 +99,11 @@ func (t *Tables) ownPostings() iter.Seq[posting] {
 	}
 }
 
-func (t *Tables) ownSlots() iter.Seq2[resourceNumber, Window] {
-	return func(yield func(resourceNumber, Window) bool) {
+func (t *Tables) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
+	return func(yield func(resourceNumber, schema.Window) bool) {
 		for n := range t.calendars {
 			t.spend(len(t.calendars[n].leaves) * workPerPage)
-			for c := range t.calendars[n].during(Window{End: MinuteMax}) {
+			for c := range t.calendars[n].during(schema.Window{End: schema.MinuteMax}) {
 				if !yield(resourceNumber(n), c.Window) {
 					return
 				}
@@ -152,8 +154,8 @@ func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[key, record] {
 
 func (o *Overlay) ownPostings() iter.Seq[posting] { return maps.Values(o.board) }
 
-func (o *Overlay) ownSlots() iter.Seq2[resourceNumber, Window] {
-	return func(yield func(resourceNumber, Window) bool) {
+func (o *Overlay) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
+	return func(yield func(resourceNumber, schema.Window) bool) {
 		for _, g := range o.granted {
 			if !yield(g.resource, g.Window) {
 				return

@@ -6,24 +6,26 @@ import (
 	"io"
 	"slices"
 	"testing"
+
+	"emberline/internal/schema"
 )
 
 func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 	const bookings, page = 20_000, 700
 	made, want := New(), []string{}
-	apply := func(id string, e Effect) {
+	apply := func(id string, e schema.Effect) {
 		if err := made.Apply(made.Head()+1, 1, made.Head()+1, id, resultOf(e)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	apply("put", put("A"))
-	for i := range Minute(bookings) {
+	for i := range schema.Minute(bookings) {
 		id := fmt.Sprintf("crew-%d:%d", i%3, i/3+1)
 		if i%1000 == 0 { // its keys share a chunk, and its commits lie far apart
 			id = fmt.Sprint("rare:", i/1000+1)
 		}
 		want = append(want, id)
-		apply(id, book(Slot{Resource: "A", Window: Window{bookings - i, bookings - i + 1}}))
+		apply(id, book(schema.Slot{Resource: "A", Window: schema.Window{Start: bookings - i, End: bookings - i + 1}}))
 	}
 	var saved bytes.Buffer
 	if err := made.WriteCheckpoint(&saved); err != nil {
@@ -37,7 +39,7 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 		var got []string
 		for next := new(Cursor); next != nil; {
 			var list []Booking
-			list, next = tables.Bookings(Filter{Window: Window{End: MinuteMax}, Steady: true}, *next, page)
+			list, next = tables.Bookings(Filter{Window: schema.Window{End: schema.MinuteMax}, Steady: true}, *next, page)
 			for _, b := range list {
 				got = append(got, b.ID)
 			}

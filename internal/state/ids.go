@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A key stands for a write's id. Keys are dense, so they index arrays. They differ from
@@ -31,9 +33,8 @@ type idTable struct {
 }
 
 const (
-	pageSize         = 32
-	counterDigitsMax = 11 // so that a page's number has 32 bits
-	looseClient      = math.MaxUint32
+	pageSize    = 32
+	looseClient = math.MaxUint32
 )
 
 type client struct {
@@ -65,23 +66,6 @@ func (t *idTable) clone() *idTable {
 // count returns how many keys have been set aside.
 func (t *idTable) count() int { return len(t.pages) * pageSize }
 
-// splitID takes apart CLIENT:COUNTER, if the counter is written as strconv would write it.
-func splitID(id string) (client string, counter uint64, ok bool) {
-	colon := len(id) - 1
-	for worth := uint64(1); colon >= 0 && id[colon]-'0' <= 9; colon-- {
-		counter, worth = counter+uint64(id[colon]-'0')*worth, worth*10
-	}
-	if digits := len(id) - 1 - colon; colon < 0 || id[colon] != ':' || digits == 0 || digits > counterDigitsMax || digits > 1 && id[colon+1] == '0' {
-		return "", 0, false
-	}
-	return id[:colon], counter, true
-}
-
-func joinID(client string, counter uint64) string {
-	var digits [counterDigitsMax]byte
-	return client + ":" + string(strconv.AppendUint(digits[:0], counter, 10))
-}
-
 // An idLookup is the search for an id's key, which takes begin, findClient and finish.
 type idLookup struct {
 	id, client        string
@@ -93,10 +77,10 @@ type idLookup struct {
 
 func (l *idLookup) begin(id string) {
 	l.id = id
-	if l.client, l.counter, l.counted = splitID(id); l.counted {
+	if l.client, l.counter, l.counted = schema.SplitID(id); l.counted {
 		l.hash = hashText(l.client)
 	} else {
-		l.hash = hashText(frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
+		l.hash = hashText(mem.Frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
 	}
 }
 
@@ -146,7 +130,7 @@ func (t *idTable) rank(c *client, number uint32) (int, bool) {
 
 // find returns the key of id, or noKey.
 func (t *idTable) find(id string) key {
-	if client, counter, ok := splitID(id); ok {
+	if client, counter, ok := schema.SplitID(id); ok {
 		l := idLookup{client: client, hash: hashText(client), counted: true}
 		t.findClient(&l)
 		if k, used := t.paged(&l, counter); used {
@@ -207,7 +191,7 @@ func (t *idTable) seemsToFollow(l *idLookup) bool {
 	} else if _, used := t.paged(l, l.counter-1); used {
 		return true
 	}
-	for range t.loose.candidates(hashText(otherMark + joinID(l.client, l.counter-1))) {
+	for range t.loose.candidates(hashText(otherMark + schema.JoinID(l.client, l.counter-1))) {
 		return true
 	}
 	return false
@@ -221,7 +205,7 @@ func (t *idTable) openPage(name string, counter uint64) key {
 	c, number := &t.clients[n], uint32(counter/pageSize)
 	i, _ := t.rank(c, number)
 	p := t.addPage(page{number: number, client: n})
-	if c.pages = slices.Insert(withRoom(c.pages), i, p); i == len(c.pages)-1 {
+	if c.pages = slices.Insert(mem.WithRoom(c.pages), i, p); i == len(c.pages)-1 {
 		c.latest, c.latestNumber = p, number
 	}
 	return key(p)*pageSize + key(counter%pageSize)
@@ -229,7 +213,7 @@ func (t *idTable) openPage(name string, counter uint64) key {
 
 func (t *idTable) internLoose(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return t.internSpelled(spelling, hashText(frozen(spelling)))
+	return t.internSpelled(spelling, hashText(mem.Frozen(spelling)))
 }
 
 // internSpelled is for an id that has no counter, or no page for it.
@@ -250,17 +234,8 @@ func (t *idTable) addPage(p page) uint32 {
 	if len(t.pages) == int(noKey/pageSize) {
 		panic("state: out of keys") // after some 4 billion ids
 	}
-	t.pages = append(withRoom(t.pages), p)
+	t.pages = append(mem.WithRoom(t.pages), p)
 	return uint32(len(t.pages) - 1)
-}
-
-// withRoom makes room for one more in a list that grows with every write, live or dead. It leaves
-// less to spare than append would.
-func withRoom[T any](list []T) []T {
-	if len(list) < cap(list) {
-		return list
-	}
-	return append(make([]T, 0, len(list)+len(list)/16+2), list...)
 }
 
 // dropShelved lets go of the text of those ids of a page whose records are shelved.
@@ -277,5 +252,5 @@ func (t *idTable) id(k key) string {
 	if p.client == looseClient {
 		return t.loose.id(uint32(n))
 	}
-	return joinID(t.clientNames.text(p.client), n)
+	return schema.JoinID(t.clientNames.text(p.client), n)
 }

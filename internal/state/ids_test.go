@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 func TestEveryIDKeepsItsOwnKey(t *testing.T) {
@@ -11,21 +14,21 @@ func TestEveryIDKeepsItsOwnKey(t *testing.T) {
 	table, keys := newIDTable(new(memoryShelf)), map[string]key{}
 	for range 50_000 {
 		n := rng.IntN(3000)
-		id := oneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
+		id := expect.OneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
 			fmt.Sprint("a:", 999_999_999_999_999_000+int64(n)), fmt.Sprint("a:", 99_999_999_000+int64(n)), fmt.Sprint("a:+", n), "a:", "", fmt.Sprintf("%x", rng.Uint64()))
 		want, seen := keys[id]
 		if !seen {
 			want = noKey
 		}
-		equal(t, "key found for "+id, table.find(id), want)
+		expect.Equal(t, "key found for "+id, table.find(id), want)
 		k := table.intern(id)
 		if seen {
-			equal(t, "key interned for "+id, k, want)
+			expect.Equal(t, "key interned for "+id, k, want)
 		}
 		keys[id] = k
 	}
 	for id, k := range keys {
-		equal(t, "id of a key", table.id(k), id)
+		expect.Equal(t, "id of a key", table.id(k), id)
 	}
 }
 
@@ -51,17 +54,17 @@ func TestKeysStayDense(t *testing.T) {
 
 func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
-	bytes, _ := ParseUUID(uuid)
+	bytes, _ := schema.ParseUUID(uuid)
 	ids := []string{uuid, "0F8FAD5B" + uuid[8:], uuid[:8] + "_" + uuid[9:], uuid[:35] + "g", uuid[:35], string(bytes[:])}
 	table := newIDTable(new(memoryShelf))
 	for i, id := range ids {
-		equal(t, "key of "+id, table.intern(id), key(i))
+		expect.Equal(t, "key of "+id, table.intern(id), key(i))
 	}
 	for i, id := range ids {
-		equal(t, "key of "+id, table.find(id), key(i))
-		equal(t, "id", table.id(key(i)), id)
+		expect.Equal(t, "key of "+id, table.find(id), key(i))
+		expect.Equal(t, "id", table.id(key(i)), id)
 	}
 	for i := range uint32(len(ids)) {
-		equal(t, "kept as bytes", table.loose.spelling(i) == uuidMark+string(bytes[:]), i == 0)
+		expect.Equal(t, "kept as bytes", table.loose.spelling(i) == uuidMark+string(bytes[:]), i == 0)
 	}
 }

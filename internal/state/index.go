@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+
+	"emberline/internal/schema"
 )
 
 // A listIndex tells a list where to look. It says which keys have ever had a booking or a notice with some label,
@@ -30,7 +32,7 @@ const (
 	labelKinds
 )
 
-func (l Labels) key(kind labelKind) string {
+func labelsKey(l schema.Labels, kind labelKind) string {
 	switch kind {
 	case byCrew:
 		return labelKey(l.Crew)
@@ -120,16 +122,16 @@ func (s *sparseKeys) all(yield func(key) bool) {
 
 // slotLengths has the longest slot that each resource has had. A record has the start of a slot but not its end,
 // so this spares a look at the calendar for one that is long over.
-type slotLengths []Minute
+type slotLengths []schema.Minute
 
-func (l *slotLengths) note(n resourceNumber, w Window) {
+func (l *slotLengths) note(n resourceNumber, w schema.Window) {
 	for int(n) >= len(*l) {
 		*l = append(*l, 0)
 	}
 	(*l)[n] = max((*l)[n], w.End-w.Start)
 }
 
-func (l *slotLengths) mayReach(s slotRef, m Minute) bool { return s.start+(*l)[s.resource] > m }
+func (l *slotLengths) mayReach(s slotRef, m schema.Minute) bool { return s.start+(*l)[s.resource] > m }
 
 func (x *listIndex) noteBooking(k key, o owner, slots []grant) {
 	if len(slots) == 0 {
@@ -263,9 +265,9 @@ type selected struct {
 	*group
 }
 
-func (v *view) selection(want Labels) (s selection) {
+func (v *view) selection(want schema.Labels) (s selection) {
 	for kind := range labelKinds {
-		if label := want.key(kind); label != "" {
+		if label := labelsKey(want, kind); label != "" {
 			x := v.labelIndex(kind)
 			s = append(s, selected{x, x.find(label)})
 		}

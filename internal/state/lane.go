@@ -3,6 +3,9 @@ package state
 import (
 	"errors"
 	"slices"
+
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A Lane is an overlay on which a write is decided as if on the tables below, alongside other lanes; see Round.
@@ -74,11 +77,11 @@ func (l *Lane) Begin(i int, chain Chain, first bool) {
 // It reports false for any but the usual results about bookings.
 func (l *Lane) Suppose(i int, id, result string) bool {
 	c, at, commit := &l.change, l.round.writes[i], l.round.first+uint64(i)
-	if l.beginStep(at.Stream); l.read(c, id, result) != nil || c.Old || c.Outcome > Duplicate {
+	if l.beginStep(at.Stream); l.read(c, id, result) != nil || c.Old || c.Outcome > schema.Duplicate {
 		return false
 	}
 	for i := range c.Effects {
-		if !slices.Contains([]EffectKind{PutBooking, PutNotice, PutWant, PutRequest, Order}, c.Effects[i].Kind) {
+		if !slices.Contains([]schema.EffectKind{schema.PutBooking, schema.PutNotice, schema.PutWant, schema.PutRequest, schema.Order}, c.Effects[i].Kind) {
 			return false
 		}
 	}
@@ -107,24 +110,26 @@ func keep[T any](all *[]T, more []T) []T {
 func (l *Lane) Expect(writes []Coming) { l.tables.Expect(writes) }
 
 // foresee returns where an earlier write of the round means to put a resource. A crew often moves a unit and then asks for it.
-func (l *Lane) foresee(resource string) (at Point, ok bool) {
+func (l *Lane) foresee(resource string) (at geo.Point, ok bool) {
 	n, ok := l.fleet.numbers.find(resource)
 	if !ok || l.round.moving[n/64%movingWords]>>(n%64)&1 == 0 {
 		return at, false
 	}
 	for _, m := range slices.Backward(l.round.moves) {
 		if m.resource == n && m.write < l.at {
-			l.reads.add(touch{kind: ofForeseen, number: uint32(n), Window: m.to.asWindow()})
+			l.reads.add(touch{kind: ofForeseen, number: uint32(n), Window: asWindow(m.to)})
 			return m.to, true
 		}
 	}
 	return at, false
 }
 
-func (p Point) asWindow() Window { return Window{Minute(p.Lat), Minute(p.Lon)} }
+func asWindow(p geo.Point) schema.Window {
+	return schema.Window{Start: schema.Minute(p.Lat), End: schema.Minute(p.Lon)}
+}
 
 // Resource implements Reader.
-func (l *Lane) Resource(id string) (r Resource, tentative, ok bool) {
+func (l *Lane) Resource(id string) (r schema.Resource, tentative, ok bool) {
 	at, ok := l.foresee(id)
 	if !ok {
 		return l.Overlay.Resource(id)
@@ -172,7 +177,7 @@ func (l *Lane) IsForeign(id, by string) bool {
 }
 
 // ShutsOut implements Reader.
-func (l *Lane) ShutsOut(via Credential) bool { return l.tables.ShutsOut(via) }
+func (l *Lane) ShutsOut(via schema.Credential) bool { return l.tables.ShutsOut(via) }
 
 // History implements Reader.
 func (l *Lane) History(id string) []uint64 {
@@ -184,11 +189,13 @@ func (l *Lane) History(id string) []uint64 {
 
 // Lists build indexes that lanes share, and no rule needs them.
 
-func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)                  { panic(errShared) }
-func (*Lane) Changes(Filter, Minute, Cursor, int) ChangeList                     { panic(errShared) }
-func (*Lane) Unfilled(UnfilledFilter, Minute, Cursor, int) ([]Unfilled, *Cursor) { panic(errShared) }
-func (*Lane) Doubles(string, Minute) *Doubles                                    { panic(errShared) }
-func (*Lane) IndexWants(Minute) bool                                             { panic(errShared) }
-func (*Lane) Activity([]string, Activity) Activity                               { panic(errShared) }
-func (*Lane) SetMeter(Meter)                                                     { panic(errShared) }
-func (*Lane) Snapshot() Reader                                                   { panic(errShared) }
+func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)     { panic(errShared) }
+func (*Lane) Changes(Filter, schema.Minute, Cursor, int) ChangeList { panic(errShared) }
+func (*Lane) Unfilled(UnfilledFilter, schema.Minute, Cursor, int) ([]Unfilled, *Cursor) {
+	panic(errShared)
+}
+func (*Lane) Doubles(string, schema.Minute) *Doubles { panic(errShared) }
+func (*Lane) IndexWants(schema.Minute) bool          { panic(errShared) }
+func (*Lane) Activity([]string, Activity) Activity   { panic(errShared) }
+func (*Lane) SetMeter(Meter)                         { panic(errShared) }
+func (*Lane) Snapshot() Reader                       { panic(errShared) }

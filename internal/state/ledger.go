@@ -5,6 +5,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A ledger holds an entry for every key. Each is changed in its place, and none is ever packed again, so a
@@ -128,16 +131,16 @@ func (l *ledger) addConflict(k key, commit uint64) {
 }
 
 func (l *ledger) conflicts(k key) (commits []uint64) {
-	for in := ReadRow(l.part(k, conflictList)); in.Rest() != ""; {
+	for in := schema.ReadRow(l.part(k, conflictList)); in.Rest() != ""; {
 		commits = append(commits, in.Uint64())
 	}
 	return commits
 }
 
 func (l *ledger) grow() {
-	l.chunks = append(withRoom(l.chunks), chunk{})
+	l.chunks = append(mem.WithRoom(l.chunks), chunk{})
 	for range pagesPerChunk {
-		l.pages = append(withRoom(l.pages), ledgerPage{})
+		l.pages = append(mem.WithRoom(l.pages), ledgerPage{})
 	}
 	if old := len(l.chunks) - 1 - youngChunks; old >= 0 {
 		l.due = append(l.due, old)

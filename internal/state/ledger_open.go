@@ -1,5 +1,7 @@
 package state
 
+import "emberline/internal/mem"
+
 // The effects of one commit come back to the same two entries a dozen times: that of its own id, and that of its booking.
 // So the ledger keeps those open while the commit is applied. Each is unpacked once, and stored once if it has changed.
 // Whatever walks over pages or chunks needs a ledger that is closed.
@@ -88,5 +90,5 @@ func (l *ledger) closePassing() {
 func (l *ledger) keep(texts []byte) string {
 	from := len(l.texts)
 	l.texts = texts
-	return frozen(texts[from:])
+	return mem.Frozen(texts[from:])
 }

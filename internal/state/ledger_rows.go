@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"unsafe"
+
+	"emberline/internal/schema"
 )
 
 // The rows of a page lie in one block of the arena, after a head. From its lowest bit on, a row has
@@ -30,7 +32,7 @@ const (
 	hasAnnex                    = tentative  // which no committed record is
 
 	// spilled is the status of a row whose record has a field that is too large, and so is wholly in the annex.
-	spilled Status = 1<<statusBits - 1
+	spilled schema.Status = 1<<statusBits - 1
 )
 
 var little = binary.LittleEndian
@@ -104,8 +106,8 @@ func toBase(v, base uint32) uint64 { return (uint64(v-base-1) + 1) & uint64(-int
 func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
 	first := little.Uint64(row[:])
 	r.bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
-	r.owner, r.status = owner(field(first, ownerShift, ownerBits)), Status(field(first, rowFlagBits, statusBits))
-	r.start = Minute(fromBase(field(first, startShift, startBits), c.start))
+	r.owner, r.status = owner(field(first, ownerShift, ownerBits)), schema.Status(field(first, rowFlagBits, statusBits))
+	r.start = schema.Minute(fromBase(field(first, startShift, startBits), c.start))
 }
 
 // read fills a zero record, unless that is shelved. It returns the address of any annex, a bit for each part in that, and where those begin.

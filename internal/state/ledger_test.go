@@ -9,13 +9,16 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 // Fields come in every width and at both ends of their range, and parts of every length come and go.
 // Meanwhile forks share the memory, that memory is used again, and dead records go to the shelf and come back.
 func TestLedgerAgreesWithAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 0))
-	value := func() uint32 { return oneOf(rng, 0, rng.Uint32N(8), rng.Uint32N(8), rng.Uint32()>>rng.IntN(32)) }
+	value := func() uint32 { return expect.OneOf(rng, 0, rng.Uint32N(8), rng.Uint32N(8), rng.Uint32()>>rng.IntN(32)) }
 	type stored struct {
 		record
 		parts [partKinds]string
@@ -28,29 +31,29 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 	now, ids := copied{ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}, map[key]stored{}}, &idTable{pages: make([]page, 2*keys)}
 	var forks []copied
 	for step := range steps {
-		k := key(rng.IntN(1+step*2*keys/steps)) % oneOf[key](rng, 4*chunkSize, 64*chunkSize, noKey)
+		k := key(rng.IntN(1+step*2*keys/steps)) % expect.OneOf[key](rng, 4*chunkSize, 64*chunkSize, noKey)
 		var e entry
 		now.load(k, &e)
-		equal(t, "entry", stored{e.record, e.parts}, now.want[k])
+		expect.Equal(t, "entry", stored{e.record, e.parts}, now.want[k])
 		want, near := now.want[k], [...]uint32{0, 1 << 20, 1 << 31, 1<<32 - 9}[k/chunkSize%4]
-		flags := oneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
-		want.record = record{near + value(), value()<<flagBits | flags, owner(value()), standing{value(), Minute(near + value()), Status(value()), answered{sourceNumber(value()), value()}}}
+		flags := expect.OneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
+		want.record = record{near + value(), value()<<flagBits | flags, owner(value()), standing{value(), schema.Minute(near + value()), schema.Status(value()), answered{sourceNumber(value()), value()}}}
 		if !want.hasRow() { // only a booking has an answer
 			want.source, want.seq = 0, 0
 		}
 		kind := rng.IntN(int(partKinds))
-		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), oneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
+		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), expect.OneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
 		if rng.IntN(8) == 0 { // as a cancel leaves it, which can go to the shelf with its parts
-			want.status, want.bits, want.parts = StatusCancelled, known|cancelled, [partKinds]string{}
+			want.status, want.bits, want.parts = schema.StatusCancelled, known|cancelled, [partKinds]string{}
 			want.parts[orders.part()], want.parts[needs.part()] = fmt.Sprint(step), strings.Repeat("n", rng.IntN(60))
 		}
-		now.open(oneOf(rng, k, k+1, noKey), oneOf(rng, k, k+2, noKey))
+		now.open(expect.OneOf(rng, k, k+1, noKey), expect.OneOf(rng, k, k+2, noKey))
 		now.set(k, want.record)
 		for kind, part := range want.parts {
 			now.setPart(k, partKind(kind), []byte(part))
-			equal(t, "part", now.part(k, partKind(kind)), part)
+			expect.Equal(t, "part", now.part(k, partKind(kind)), part)
 		}
-		equal(t, "record", now.get(k), want.record)
+		expect.Equal(t, "record", now.get(k), want.record)
 		now.close()
 		now.want[k] = want
 		if now.shelveDue(ids); step%15_000 == 0 {
@@ -59,14 +62,14 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 			now.ledger = throughTape(t, &now.ledger)
 		}
 	}
-	equal(t, "something is shelved", now.chunks[0].shelved > 0, true)
+	expect.Equal(t, "something is shelved", now.chunks[0].shelved > 0, true)
 	withParts := 0
 	for k, want := range now.want {
 		if now.isShelved(k) && want.parts[needs.part()] != "" {
 			withParts++
 		}
 	}
-	equal(t, "parts are shelved", withParts > 100, true)
+	expect.Equal(t, "parts are shelved", withParts > 100, true)
 	for _, c := range append(forks, now) {
 		all, noticed := maps.Collect(c.all()), map[key]bool{}
 		for k := range c.noticed {
@@ -86,7 +89,7 @@ func throughTape(t *testing.T, l *ledger) ledger {
 	var file bytes.Buffer
 	out := &tape{out: bufio.NewWriter(&file)}
 	out.ledger(l)
-	equal(t, "error", out.out.Flush(), nil)
+	expect.Equal(t, "error", out.out.Flush(), nil)
 	loaded := ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}
 	(&tape{in: &io.LimitedReader{R: &file, N: int64(file.Len())}, loading: true}).ledger(&loaded)
 	return loaded
@@ -95,10 +98,10 @@ func throughTape(t *testing.T, l *ledger) ledger {
 func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
 	var l ledger
 	for k := range uint32(chunkSize) {
-		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, standing: standing{status: StatusActive, answered: answered{200_000, 9_000_000 + 60*k}}}}
-		start := Minute(30_000_000 + 999*k)
-		l.exchangeSlots(&e, nil, []grant{{Window{start, start + 60}, 30_000, 7}})
+		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, standing: standing{status: schema.StatusActive, answered: answered{200_000, 9_000_000 + 60*k}}}}
+		start := schema.Minute(30_000_000 + 999*k)
+		l.exchangeSlots(&e, nil, []grant{{schema.Window{Start: start, End: start + 60}, 30_000, 7}})
 		l.store(key(k), &e)
 	}
-	equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)
+	expect.Equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)
 }

@@ -5,12 +5,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"emberline/internal/schema"
 )
 
 // A Filter selects bookings. A label that is empty matches any.
 type Filter struct {
-	Labels
-	Window
+	schema.Labels
+	schema.Window
 
 	// Joined is only for a list of changes, which then has one for each request that was lost and has been filled again.
 	Joined bool

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"iter"
 	"strings"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
@@ -47,15 +50,15 @@ const (
 )
 
 func appendSpelling(b []byte, id string) []byte {
-	if uuid, ok := ParseUUID(id); ok {
+	if uuid, ok := schema.ParseUUID(id); ok {
 		return append(append(b, uuidMark...), uuid[:]...)
 	}
 	return append(append(b, otherMark...), id...)
 }
 
 func idSpelled(spelling string) string {
-	if len(spelling) == 1+len(UUID{}) && spelling[:1] == uuidMark {
-		return UUID([]byte(spelling[1:])).String()
+	if len(spelling) == 1+len(schema.UUID{}) && spelling[:1] == uuidMark {
+		return schema.UUID([]byte(spelling[1:])).String()
 	}
 	return spelling[min(1, len(spelling)):]
 }
@@ -63,7 +66,7 @@ func idSpelled(spelling string) string {
 // appendSpelled appends the id that a spelling stands for.
 func appendSpelled(b []byte, spelling string) []byte {
 	if spelling[:1] == uuidMark {
-		return UUID([]byte(spelling[1:])).Append(b)
+		return schema.UUID([]byte(spelling[1:])).Append(b)
 	}
 	return append(b, spelling[1:]...)
 }
@@ -71,16 +74,16 @@ func appendSpelled(b []byte, spelling string) []byte {
 // isSpelling reports whether a text is the spelling of an id without a counter.
 func isSpelling(text string) bool {
 	if id, ok := strings.CutPrefix(text, otherMark); ok {
-		_, isUUID := ParseUUID(id)
-		return !isUUID && !IsCounted(id)
+		_, isUUID := schema.ParseUUID(id)
+		return !isUUID && !schema.IsCounted(id)
 	}
-	return len(text) == 1+len(UUID{}) && text[:1] == uuidMark
+	return len(text) == 1+len(schema.UUID{}) && text[:1] == uuidMark
 }
 
 // spellingsIn yields spellings with their numbers in the group, given those that are left out.
 func spellingsIn(spellings string, dropped uint32) iter.Seq2[uint32, string] {
 	return func(yield func(uint32, string) bool) {
-		for i, in := uint32(0), ReadRow(spellings); in.Rest() != ""; i++ {
+		for i, in := uint32(0), schema.ReadRow(spellings); in.Rest() != ""; i++ {
 			if dropped>>i&1 == 0 && !yield(i, in.Text()) {
 				return
 			}
@@ -124,7 +127,7 @@ func (l *looseIDs) drop(group, which uint32) {
 	var kept []byte
 	for i, spelling := range spellingsIn(g.spellings, g.dropped) {
 		if which>>i&1 == 0 {
-			kept = AppendText(kept, spelling)
+			kept = schema.AppendText(kept, spelling)
 		}
 	}
 	g.spellings, g.dropped = string(kept), g.dropped|which
@@ -158,7 +161,7 @@ func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
 
 func (l *looseIDs) find(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return l.findSpelled(spelling, hashText(frozen(spelling)))
+	return l.findSpelled(spelling, hashText(mem.Frozen(spelling)))
 }
 
 func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
@@ -173,14 +176,14 @@ func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
 // add takes keys that are consecutive within each group.
 func (l *looseIDs) add(spelling []byte, hash textHash, k key) {
 	if l.total%pageSize == 0 {
-		l.groups, l.text = append(withRoom(l.groups), looseGroup{first: k}), nil
+		l.groups, l.text = append(mem.WithRoom(l.groups), looseGroup{first: k}), nil
 	}
 	g := &l.groups[len(l.groups)-1]
 	if l.text == nil {
-		l.text = append(make([]byte, 0, pageSize*(2+len(UUID{}))), g.spellings...)
+		l.text = append(make([]byte, 0, pageSize*(2+len(schema.UUID{}))), g.spellings...)
 	}
 	l.text = append(binary.AppendUvarint(l.text, uint64(len(spelling))), spelling...)
-	g.spellings = frozen(l.text)
+	g.spellings = mem.Frozen(l.text)
 	if l.enter(g.spellings[len(l.text)-len(spelling):], hash); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
 		g.spellings = string(l.text)
 	}
@@ -189,7 +192,7 @@ func (l *looseIDs) add(spelling []byte, hash textHash, k key) {
 // enter gives the next number to an id that is already in its group.
 func (l *looseIDs) enter(spelling string, hash textHash) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
-		if client, counter, ok := splitID(other); ok {
+		if client, counter, ok := schema.SplitID(other); ok {
 			hash := hashText(client)
 			word, bit := l.mark(hash, counter)
 			*l.top(hash), *word = max(*l.top(hash), counter+1), *word|bit
@@ -228,7 +231,7 @@ func (l *looseIDs) insert(e looseEntry) {
 		end++
 	}
 	if end == len(l.index) {
-		l.index = append(withRoom(l.index), looseEntry{})
+		l.index = append(mem.WithRoom(l.index), looseEntry{})
 	}
 	copy(l.index[at+1:end+1], l.index[at:end])
 	l.index[at] = e

@@ -1,6 +1,10 @@
 package state
 
-import "strings"
+import (
+	"strings"
+
+	"emberline/internal/schema"
+)
 
 // The time that an amend loses while its booking stands is a request of its own. The amend then has the row of a refused book,
 // whose version is the amended booking, and that booking has the id of its last such amend among its extras.
@@ -8,7 +12,7 @@ import "strings"
 // lostPartPrefix starts that extra. Release 0.3.1 keeps a byte of flags there, which is never zero, and reads this one as none.
 const lostPartPrefix = "\x00"
 
-func (r record) isLostPart() bool { return r.status == StatusRefused && r.version != 0 }
+func (r record) isLostPart() bool { return r.status == schema.StatusRefused && r.version != 0 }
 
 // noteLostPart makes an id the last lost part of its booking, if it is one.
 func (v *view) noteLostPart(k key) {

@@ -1,6 +1,11 @@
 package state
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
+)
 
 // meanings says what the terms of one edition of a glossary stand for in some tables. Each is looked up
 // by its text when it is first needed, and is zero until then.
@@ -30,7 +35,7 @@ type clientMeaning struct {
 	number uint32 // plus one
 	hash   textHash
 
-	orderHash uint32 // see hashClient
+	orderHash uint32 // see HashClient
 	author    term   // whose that is
 
 	noted bool // among the owners of CLIENTs
@@ -44,18 +49,12 @@ func (m *meanings) fit(t *Tables, g *Glossary) {
 	if m.fleet != t.fleet {
 		m.fleet, m.resources, m.clients = t.fleet, m.resources[:0], m.clients[:0]
 	}
-	extend(&m.resources, len(g.terms[resourceTerm]))
-	extend(&m.clients, len(g.terms[clientTerm]))
-	extend(&m.sources, len(g.terms[streamTerm]))
-	extend(&m.passed, len(g.terms[streamTerm]))
+	mem.Extend(&m.resources, len(g.terms[resourceTerm]))
+	mem.Extend(&m.clients, len(g.terms[clientTerm]))
+	mem.Extend(&m.sources, len(g.terms[streamTerm]))
+	mem.Extend(&m.passed, len(g.terms[streamTerm]))
 	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
 		m.combined = make(combinations, size)
-	}
-}
-
-func extend[T any](list *[]T, n int) {
-	if n > len(*list) {
-		*list = append(*list, make([]T, n-len(*list))...)
 	}
 }
 
@@ -118,13 +117,13 @@ func (f *follower) ownerOf(s *followStep) owner {
 	return o
 }
 
-func (f *follower) labelsOf(s *followStep) Labels {
-	return Labels{f.by(s), f.from.glossary.text(crewTerm, s.crew), f.from.glossary.text(incidentTerm, s.incident)}
+func (f *follower) labelsOf(s *followStep) schema.Labels {
+	return schema.Labels{Owner: f.by(s), Crew: f.from.glossary.text(crewTerm, s.crew), Incident: f.from.glossary.text(incidentTerm, s.incident)}
 }
 
 func (f *follower) source(s *followStep) sourceNumber {
 	g := f.from.glossary
-	if s.flags&resultGiven == 0 {
+	if s.flags&schema.ResultGiven == 0 {
 		n := &f.meanings.sources[s.stream]
 		if *n == 0 {
 			*n = f.names.sources.intern(source{stream: g.stream(s.stream)})
@@ -134,7 +133,7 @@ func (f *follower) source(s *followStep) sourceNumber {
 	terms := sourceCombination(s.numberedCommit)
 	n := sourceNumber(f.meanings.combined.find(terms))
 	if n == 0 {
-		n = f.names.sources.intern(source{g.stream(s.stream), new(ReadRow(g.text(givenTerm, s.given))).credentials()})
+		n = f.names.sources.intern(source{g.stream(s.stream), new(schema.ReadRow(g.text(givenTerm, s.given))).Credentials()})
 		f.meanings.combined.add(terms, uint32(n))
 	}
 	return n
@@ -152,7 +151,7 @@ func (f *follower) countedKey(client term, counter uint64) key {
 	}
 	var l idLookup
 	f.text = f.from.glossary.appendCounted(f.text[:0], client, counter)
-	l.begin(frozen(f.text))
+	l.begin(mem.Frozen(f.text))
 	l.number, l.hasPages = m.number-1, m.number != 0
 	k := ids.finish(&l)
 	if l.hasPages {

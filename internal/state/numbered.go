@@ -1,5 +1,10 @@
 package state
 
+import (
+	"emberline/internal/mem"
+	"emberline/internal/schema"
+)
+
 // Numbered is some consecutive commits with numbers in the place of the names that a log repeats. It is the form in which
 // the tables apply them (follow.go), and in which a camp stores them and passes them on (numbered_rows.go).
 // It spells out to exactly the texts from which a Numberer made it. journal/a-log-of-numbers.md has the figures.
@@ -10,7 +15,7 @@ type Numbered struct {
 	glossary *Glossary
 	commits  []numberedCommit
 	slots    []numberedSlot
-	lines    []Line
+	lines    []schema.Line
 	texts    []byte
 
 	// Scratch space: the last of each stream and of each client, and the numbers in some rows.
@@ -34,7 +39,7 @@ type numberedCommit struct {
 }
 
 type numberedSlot struct {
-	Window
+	schema.Window
 	resource term
 	choice   uint8
 }
@@ -49,15 +54,15 @@ func (n *Numbered) reset(g *Glossary) {
 	n.glossary, n.commits, n.slots, n.lines, n.texts = g, n.commits[:0], n.slots[:0], n.lines[:0], n.texts[:0]
 }
 
-func (n *Numbered) text(from, to uint32) string { return frozen(n.texts[from:to]) }
+func (n *Numbered) text(from, to uint32) string { return mem.Frozen(n.texts[from:to]) }
 
 func (n *Numbered) slotsOf(c *numberedCommit) []numberedSlot { return n.slots[c.firstSlot:][:c.slots] }
 
-func (n *Numbered) linesOf(c *numberedCommit) []Line { return n.lines[c.firstLine:][:c.lines] }
+func (n *Numbered) linesOf(c *numberedCommit) []schema.Line { return n.lines[c.firstLine:][:c.lines] }
 
 // Position returns the place of a commit's write in its stream.
-func (n *Numbered) Position(i int) Position {
-	return Position{n.glossary.stream(n.commits[i].stream), n.commits[i].seq}
+func (n *Numbered) Position(i int) schema.Position {
+	return schema.Position{Stream: n.glossary.stream(n.commits[i].stream), Seq: n.commits[i].seq}
 }
 
 // IsWhole reports whether a commit's result has been left as a text, as that of a plan always is.

@@ -1,5 +1,7 @@
 package state
 
+import "emberline/internal/schema"
+
 // This file lets the coder of far links read and make numbered commits field by field, so that it never meets a name that it has met before.
 
 // A Term is a number in a glossary, among those of its TermKind.
@@ -32,7 +34,7 @@ type Fields struct {
 	Seq                          uint64
 	ID, Booking                  NumberedID
 	Slots                        []NumberedSlot
-	Lines                        []Line
+	Lines                        []schema.Line
 	Tail, Rest                   []byte
 }
 
@@ -45,7 +47,7 @@ type NumberedID struct {
 
 // A NumberedSlot is a Slot whose resource is a term.
 type NumberedSlot struct {
-	Window
+	schema.Window
 	Resource Term
 	Choice   uint8
 }
@@ -57,7 +59,7 @@ type Outline struct {
 	Target, CountedTarget     bool
 	Tail, Rest                bool
 	Changed, Known, Repeats   bool
-	Status                    Status
+	Status                    schema.Status
 	RowFlags                  byte
 	Slots, Lines, RestEffects uint8 // the last leaves out those that are numbered
 }
@@ -66,9 +68,9 @@ type Outline struct {
 func (nr *Numberer) Outline(shape Term) Outline {
 	s := &nr.glossary.shapes[shape]
 	return Outline{
-		Whole: s.has(formWhole), Put: s.has(formPut), Counted: s.has(formCounted), Given: s.flags&resultGiven != 0,
+		Whole: s.has(formWhole), Put: s.has(formPut), Counted: s.has(formCounted), Given: s.flags&schema.ResultGiven != 0,
 		Target: s.has(formTarget), CountedTarget: s.has(formCountedTarget), Tail: s.has(formTail), Rest: s.has(formRest),
-		Changed: s.row&rowChanged != 0, Known: s.row&rowKnown != 0, Repeats: s.outcome.Repeats(), Status: Status(s.row % rowChanged), RowFlags: s.row,
+		Changed: s.row&schema.RowChanged != 0, Known: s.row&schema.RowKnown != 0, Repeats: s.outcome.Repeats(), Status: schema.Status(s.row % schema.RowChanged), RowFlags: s.row,
 		Slots: s.slots, Lines: s.lines, RestEffects: s.effects - min(s.effects, s.numberedEffects()),
 	}
 }
@@ -78,12 +80,12 @@ func (nr *Numberer) Crowded() bool { return nr.crowded }
 
 // Term returns the number of a text, and defines it if it must. It reports false if the text can't be a term, or if there is no room.
 func (nr *Numberer) Term(kind TermKind, text string) (Term, bool) {
-	var in RowReader
+	var in schema.RowReader
 	if kind == shapeTerm && text == "" {
 		return 0, false
 	}
 	n := nr.term(&in, kind, text)
-	return n, !in.failed
+	return n, !in.Failed()
 }
 
 // Text is the inverse of Term.
@@ -96,7 +98,7 @@ func (nr *Numberer) AppendText(b []byte, kind TermKind, n Term) []byte {
 
 // NumberID spells out any id whose CLIENT can't be a term.
 func (nr *Numberer) NumberID(id string) NumberedID {
-	if client, counter, counted := splitID(id); counted {
+	if client, counter, counted := schema.SplitID(id); counted {
 		if n, ok := nr.Term(clientTerm, client); ok {
 			return NumberedID{Client: n, Counter: counter}
 		}
@@ -134,7 +136,7 @@ func (nr *Numberer) AddFields(n *Numbered, f *Fields) (ok bool) {
 	} else if !c.has(formWhole) {
 		c.at, c.author, c.crew, c.incident = f.At, f.Author, f.Crew, f.Incident
 	}
-	if c.flags&resultGiven != 0 {
+	if c.flags&schema.ResultGiven != 0 {
 		c.given = f.Given
 	}
 	c.firstSlot, c.firstLine, c.id = uint32(len(n.slots)), uint32(len(n.lines)), uint32(len(n.texts))
@@ -149,7 +151,7 @@ func (nr *Numberer) AddFields(n *Numbered, f *Fields) (ok bool) {
 		n.texts, ok = append(n.texts, f.Booking.Spelling...), ok && isSpelling(f.Booking.Spelling) && f.Booking.Spelling != otherMark
 	}
 	for _, s := range f.Slots {
-		n.slots, ok = append(n.slots, numberedSlot{s.Window, s.Resource, s.Choice}), ok && s.Start < s.End && s.End <= MinuteMax && s.Choice <= ChoiceMax
+		n.slots, ok = append(n.slots, numberedSlot{s.Window, s.Resource, s.Choice}), ok && s.Start < s.End && s.End <= schema.MinuteMax && s.Choice <= schema.ChoiceMax
 	}
 	n.lines = append(n.lines, f.Lines...)
 	if c.tail = uint32(len(n.texts)); c.has(formTail) {

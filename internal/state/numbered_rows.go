@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // Numbered commits are stored as rows of varints, beside their texts. A row has those of these fields that its shape calls for:
@@ -24,7 +27,7 @@ import (
 
 const choiceFollows = 3
 
-// counterMax is the highest counter with counterDigitsMax.
+// counterMax is the highest counter with CounterDigitsMax.
 const counterMax = 1e11 - 1
 
 var errNumbered = errors.New("state: malformed rows of numbers")
@@ -36,7 +39,7 @@ func (n *Numbered) Texts() []byte { return n.texts }
 func (n *Numbered) RepeatsClient(i int) bool { return n.commits[i].repeatsClient }
 
 func (n *Numbered) forgetLast() {
-	n.seqs, n.counters = resize(n.seqs, len(n.glossary.terms[streamTerm])), resize(n.counters, len(n.glossary.terms[clientTerm]))
+	n.seqs, n.counters = mem.Resize(n.seqs, len(n.glossary.terms[streamTerm])), mem.Resize(n.counters, len(n.glossary.terms[clientTerm]))
 	clear(n.seqs)
 	clear(n.counters)
 }
@@ -45,7 +48,7 @@ func (n *Numbered) forgetLast() {
 func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 	n.forgetLast()
 	var at uint32
-	var start Minute
+	var start schema.Minute
 	put := func(v uint64) { b = binary.AppendUvarint(b, v) }
 	for i := range n.commits {
 		c := &n.commits[i]
@@ -69,7 +72,7 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 		if !c.has(formWhole) {
 			put(uint64(c.author))
 		}
-		if c.flags&resultGiven != 0 {
+		if c.flags&schema.ResultGiven != 0 {
 			put(uint64(c.given))
 		}
 		switch {
@@ -97,7 +100,7 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 			put(uint64(c.incident))
 		}
 		for _, l := range n.linesOf(c) {
-			put(LineNumber(n.glossary.stream(c.stream), l.ID))
+			put(schema.LineNumber(n.glossary.stream(c.stream), l.ID))
 			put(l.Epoch)
 		}
 		if c.has(formTail) {
@@ -113,7 +116,7 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 // readVarints has no branch for their lengths, which the processor could not foresee. It reports false if the last is cut short,
 // or if they are padded so as to fill a disk. One that is too long for 64 bits has some other value, which the digest will judge.
 func readVarints(numbers []uint64, rows []byte) (_ []uint64, ok bool) {
-	numbers = resize(numbers, len(rows))
+	numbers = mem.Resize(numbers, len(rows))
 	var v, shift, count uint64
 	for _, b := range rows {
 		more := uint64(int64(int8(b)) >> 7)
@@ -158,7 +161,7 @@ func (in *numberReader) failed() bool { return in.over>>63 != 0 || in.at > len(i
 func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
 	n.reset(g)
 	n.forgetLast()
-	n.commits, n.texts = resize(n.commits, count), texts
+	n.commits, n.texts = mem.Resize(n.commits, count), texts
 	var ok bool
 	if n.numbers, ok = readVarints(n.numbers, rows); !ok {
 		return errNumbered
@@ -183,7 +186,7 @@ type rowsReader struct {
 	in       numberReader
 	limits   [termKinds]uint64
 	at, used uint32 // the last time, and how much of the texts has been handed out
-	start    Minute
+	start    schema.Minute
 }
 
 // skipText returns where the next text ends.
@@ -233,7 +236,7 @@ func (r *rowsReader) commit(c *numberedCommit) bool {
 	if c.booking = r.used; !c.has(formWhole) {
 		c.author = r.term(authorTerm)
 	}
-	if c.flags&resultGiven != 0 {
+	if c.flags&schema.ResultGiven != 0 {
 		c.given = r.term(givenTerm)
 	}
 	if c.has(formPut) {
@@ -242,7 +245,7 @@ func (r *rowsReader) commit(c *numberedCommit) bool {
 		return false
 	}
 	for range c.lines {
-		r.lines = append(r.lines, Line{LineID(g.stream(c.stream), in.next()), in.next()})
+		r.lines = append(r.lines, schema.Line{ID: schema.LineID(g.stream(c.stream), in.next()), Epoch: in.next()})
 	}
 	if c.tail = r.used; c.has(formTail) {
 		r.skipText()
@@ -272,13 +275,13 @@ func (r *rowsReader) row(c *numberedCommit) bool {
 	for i := range slots {
 		s := &slots[i]
 		s.resource = r.term(resourceTerm)
-		r.start += Minute(in.difference())
+		r.start += schema.Minute(in.difference())
 		length := in.next()
 		if s.choice = uint8(length & 3); s.choice == choiceFollows {
-			s.choice = uint8(in.below(ChoiceMax + 1))
+			s.choice = uint8(in.below(schema.ChoiceMax + 1))
 		}
 		in.checked(length>>2-1, math.MaxUint32)
-		s.Window = Window{r.start, Minute(in.checked(uint64(r.start)+length>>2, uint64(MinuteMax)+1))}
+		s.Window = schema.Window{Start: r.start, End: schema.Minute(in.checked(uint64(r.start)+length>>2, uint64(schema.MinuteMax)+1))}
 	}
 	c.crew = r.term(crewTerm)
 	c.incident = r.term(incidentTerm)

@@ -5,16 +5,21 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
 type textCommit struct {
-	Position
+	schema.Position
 	id, result string
 }
 
 func numberAll(t testing.TB, nr *Numberer, commits []textCommit) *Numbered {
 	n := new(Numbered)
-	nr.Number(n, len(commits), func(i int) (Position, string, string) { return commits[i].Position, commits[i].id, commits[i].result })
+	nr.Number(n, len(commits), func(i int) (schema.Position, string, string) {
+		return commits[i].Position, commits[i].id, commits[i].result
+	})
 	return n
 }
 
@@ -29,30 +34,32 @@ func spellAll(n *Numbered) (commits []textCommit) {
 func throughRows(t *testing.T, nr *Numberer, commits []textCommit) {
 	t.Helper()
 	n, read := numberAll(t, nr, commits), new(Numbered)
-	equal(t, "spelled", spellAll(n), commits)
+	expect.Equal(t, "spelled", spellAll(n), commits)
 	rows, ok := n.AppendRows(nil)
 	g, err := (*Glossary)(nil).Extend(string(n.Glossary().Definitions()))
-	equal(t, "errors", []any{ok, err, read.ReadRows(g, n.Len(), rows, n.Texts())}, []any{true, nil, nil})
-	equal(t, "read", spellAll(read), commits)
+	expect.Equal(t, "errors", []any{ok, err, read.ReadRows(g, n.Len(), rows, n.Texts())}, []any{true, nil, nil})
+	expect.Equal(t, "read", spellAll(read), commits)
 }
 
 const someUUID = "0a77c38a-795c-4461-a8a6-552c81857785"
 
 // usualCommits can all be applied, from the first commit on.
 func usualCommits() (commits []textCommit) {
-	slot := func(hour Minute, choice int) Slot { return Slot{"A", Window{60 * hour, 60*hour + 50}, choice} }
-	order := Effect{Kind: Order, Parts: 1, Lines: []Line{{LineID(1, 3), 2}, {8, 1}}}
-	notice := Effect{Kind: PutNotice, Notice: Notice{Booking: "w:2", Kind: Moved, Answers: []Answer{{Own: true, Slots: []Slot{slot(9, 0)}}, {Position: Position{7, 3}, Stands: true}}}}
+	slot := func(hour schema.Minute, choice int) schema.Slot {
+		return schema.Slot{Resource: "A", Window: schema.Window{Start: 60 * hour, End: 60*hour + 50}, Choice: choice}
+	}
+	order := schema.Effect{Kind: schema.Order, Parts: 1, Lines: []schema.Line{{ID: schema.LineID(1, 3), Epoch: 2}, {ID: 8, Epoch: 1}}}
+	notice := schema.Effect{Kind: schema.PutNotice, Notice: schema.Notice{Booking: "w:2", Kind: schema.Moved, Answers: []schema.Answer{{Own: true, Slots: []schema.Slot{slot(9, 0)}}, {Position: schema.Position{Stream: 7, Seq: 3}, Stands: true}}}}
 	noted := book(slot(2, 1), slot(3, 30))
 	noted.Crew, noted.Incident, noted.Note = "Engine 4", "Ridge", "by the gate"
 	for i, c := range [][2]string{
 		{"w:0", resultOf(put("A"))}, {"w:1", resultOf(put("A"), order)}, {"w:2", resultOf(book(slot(1, 0)))}, {someUUID, resultOf(noted)},
-		{"v:99999999999", (&Result{By: "ana", At: 77, Given: Credentials{Issued: 5}, Effects: []Effect{edit("w:2", slot(4, 0)), order, notice}}).Encode()},
-		{"plain", resultOf(edit(someUUID))}, {"w:3", resultOf(edit("w:2"))}, {"", (&Result{Outcome: Declined}).Encode()},
-		{"w:4", resultOf(Effect{Kind: MakeBooking, Slots: []Slot{slot(5, 0)}})}, {"w:2", (&Result{Outcome: Duplicate}).Encode()},
-		{"w:5", resultOf(Effect{Kind: PutBooking, Booking: "w:2", Status: StatusCancelled, Version: "w:3"}, notice)},
+		{"v:99999999999", (&schema.Result{By: "ana", At: 77, Given: schema.Credentials{Issued: 5}, Effects: []schema.Effect{edit("w:2", slot(4, 0)), order, notice}}).Encode()},
+		{"plain", resultOf(edit(someUUID))}, {"w:3", resultOf(edit("w:2"))}, {"", (&schema.Result{Outcome: schema.Declined}).Encode()},
+		{"w:4", resultOf(schema.Effect{Kind: schema.MakeBooking, Slots: []schema.Slot{slot(5, 0)}})}, {"w:2", (&schema.Result{Outcome: schema.Duplicate}).Encode()},
+		{"w:5", resultOf(schema.Effect{Kind: schema.PutBooking, Booking: "w:2", Status: schema.StatusCancelled, Version: "w:3"}, notice)},
 	} {
-		commits = append(commits, textCommit{Position{uint64(1 + i%2), uint64(1 + i/2)}, c[0], c[1]})
+		commits = append(commits, textCommit{schema.Position{Stream: uint64(1 + i%2), Seq: uint64(1 + i/2)}, c[0], c[1]})
 	}
 	return commits
 }
@@ -62,21 +69,21 @@ func FuzzNumbersSpellOutToTheirTexts(f *testing.F) {
 		f.Add(c.id, c.result)
 	}
 	long := strings.Repeat("x", 300)
-	f.Add(long+":1", resultOf(book(Slot{"A", Window{1, 2}, 0})))
-	f.Add("w:01", resultOf(edit(long+":1", Slot{long, Window{0, MinuteMax}, 0})))
+	f.Add(long+":1", resultOf(book(schema.Slot{Resource: "A", Window: schema.Window{Start: 1, End: 2}, Choice: 0})))
+	f.Add("w:01", resultOf(edit(long+":1", schema.Slot{Resource: long, Window: schema.Window{Start: 0, End: schema.MinuteMax}, Choice: 0})))
 	f.Fuzz(func(t *testing.T, id, result string) {
-		throughRows(t, new(Numberer), append(usualCommits(), textCommit{Position{9, 9}, id, result}))
+		throughRows(t, new(Numberer), append(usualCommits(), textCommit{schema.Position{Stream: 9, Seq: 9}, id, result}))
 	})
 }
 
 func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
 	var commits []textCommit
-	add := func(id string, e Effect) {
-		commits = append(commits, textCommit{Position{1, uint64(1 + len(commits))}, id, resultOf(e)})
+	add := func(id string, e schema.Effect) {
+		commits = append(commits, textCommit{schema.Position{Stream: 1, Seq: uint64(1 + len(commits))}, id, resultOf(e)})
 	}
 	for size := range termBytesMax + 2 {
-		name, start := strings.Repeat("n", size), Minute(1)<<(size/2%32)-Minute(size%2)
-		e := book(Slot{name + "r", Window{start, start + 1<<(size%29)}, 0})
+		name, start := strings.Repeat("n", size), schema.Minute(1)<<(size/2%32)-schema.Minute(size%2)
+		e := book(schema.Slot{Resource: name + "r", Window: schema.Window{Start: start, End: start + 1<<(size%29)}, Choice: 0})
 		e.Crew, e.Incident = name, name[size/2:]
 		add(name+":7", e)
 	}
@@ -88,7 +95,7 @@ func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
 	throughRows(t, new(Numberer), commits)
 	n := numberAll(t, new(Numberer), commits[:1])
 	for half := range uint64(10_000) {
-		equal(t, "id", string(n.glossary.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
+		expect.Equal(t, "id", string(n.glossary.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
 	}
 }
 
@@ -101,7 +108,7 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 		f.Add(string(n.Glossary().Definitions()), uint8(n.Len()), rows, n.Texts())
 	}
 	portray := func(s *Tables) (all []string) {
-		s.settleOrder(Target{ResourceTable, "A"})
+		s.settleOrder(schema.Target{Table: schema.ResourceTable, ID: "A"})
 		for k := range key(s.names.ids.count()) {
 			var e entry
 			if s.ledger.load(k, &e); e != (entry{}) {
@@ -109,7 +116,7 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 			}
 		}
 		slices.Sort(all)
-		changes := s.Changes(Filter{Window: Window{End: MinuteMax}}, 300, Cursor{}, 99)
+		changes := s.Changes(Filter{Window: schema.Window{End: schema.MinuteMax}}, 300, Cursor{}, 99)
 		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.wants.open) > 0))
 	}
 	f.Fuzz(func(t *testing.T, definitions string, count uint8, rows, texts []byte) {
@@ -119,17 +126,17 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 		}
 		short, long := New(), New()
 		for _, s := range []*Tables{short, long} {
-			equal(t, "error", s.Apply(1, 1, 1, first.id, first.result), nil)
+			expect.Equal(t, "error", s.Apply(1, 1, 1, first.id, first.result), nil)
 		}
 		applied, failure := short.ApplyNumbered(2, &n)
 		for i, c := range spellAll(&n) {
 			if err := long.applyText(uint64(2+i), c.Position, c.id, c.result); i == applied || err != nil {
-				equal(t, "failure", fmt.Sprint(applied, failure), fmt.Sprint(i, err))
+				expect.Equal(t, "failure", fmt.Sprint(applied, failure), fmt.Sprint(i, err))
 				break
 			}
 			long.head++
 		}
-		equal(t, "state", portray(short), portray(long))
+		expect.Equal(t, "state", portray(short), portray(long))
 	})
 }
 
@@ -140,14 +147,14 @@ func TestAFullGlossaryGivesWayToANewEdition(t *testing.T) {
 		for first := 0; len(editions) < 2; first += 1000 {
 			var commits []textCommit
 			for i := first; i < first+1000; i++ {
-				refused := Effect{Kind: PutBooking, Status: StatusRefused, Changed: true, Crew: fmt.Sprint("crew ", i/3)}
-				commits = append(commits, textCommit{Position{1, uint64(1 + i)}, fmt.Sprint(name, i, ":1"), resultOf(refused)})
+				refused := schema.Effect{Kind: schema.PutBooking, Status: schema.StatusRefused, Changed: true, Crew: fmt.Sprint("crew ", i/3)}
+				commits = append(commits, textCommit{schema.Position{Stream: 1, Seq: uint64(1 + i)}, fmt.Sprint(name, i, ":1"), resultOf(refused)})
 			}
 			throughRows(t, &nr, commits)
 			n := numberAll(t, &nr, commits)
 			_, err := tables.ApplyNumbered(uint64(1+first), n)
 			row, _ := tables.Row(commits[999].id)
-			equal(t, "error and crew", []any{err, row.Crew}, []any{nil, fmt.Sprint("crew ", (first+999)/3)})
+			expect.Equal(t, "error and crew", []any{err, row.Crew}, []any{nil, fmt.Sprint("crew ", (first+999)/3)})
 			editions[n.Glossary().Edition()] = true
 		}
 	}
@@ -158,5 +165,5 @@ func TestOnlyTheLongestGlossaryCanBeExtended(t *testing.T) {
 	short, _ := (*Glossary)(nil).Extend(crew)
 	_, first := short.Extend(crew)
 	_, second := short.Extend(crew)
-	equal(t, "errors", []error{first, second}, []error{nil, errGlossary})
+	expect.Equal(t, "errors", []error{first, second}, []error{nil, errGlossary})
 }

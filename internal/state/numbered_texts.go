@@ -4,6 +4,9 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // The log's digest is over texts, so every replica spells out every commit. Its pieces are a few bytes each, and
@@ -59,16 +62,9 @@ func appendPiece(b, from []byte, size int) []byte {
 func (g *Glossary) appendText(b []byte, kind termKind, n term) []byte {
 	span := g.terms[kind][n]
 	if span&0x80 != 0 {
-		return AppendText(b, frozen(g.within(span)))
+		return schema.AppendText(b, mem.Frozen(g.within(span)))
 	}
 	return appendPiece(b, g.definitions[span>>8-1:], 1+int(span&0xff))
-}
-
-// appendWord is binary.AppendUvarint without a loop. Like all of these, it may write beyond what it returns.
-func appendWord(b []byte, word uint32) []byte {
-	v, last := uint64(word), (bits.Len32(word|1)-1)*37>>8
-	v = v&0x7f | v<<1&(0x7f<<8) | v<<2&(0x7f<<16) | v<<3&(0x7f<<24) | v<<4&(0x7f<<32)
-	return little.AppendUint64(b, v|0x80808080&(1<<(8*last&63)-1))[:len(b)+last+1]
 }
 
 // FetchTerms comes before all the commits are spelled out. A fleet has too many names for those to stay in the cache.
@@ -91,15 +87,15 @@ func (n *Numbered) AppendResult(b []byte, i int) []byte {
 	}
 	const usualBytes = 256
 	b = append(slices.Grow(b, usualBytes), byte(c.outcome), byte(c.cause), c.flags)
-	if b = appendWord(g.appendText(b, authorTerm, c.author), c.at); c.flags&resultGiven != 0 {
+	if b = schema.AppendUint32(g.appendText(b, authorTerm, c.author), c.at); c.flags&schema.ResultGiven != 0 {
 		b = append(b, g.bytes(givenTerm, c.given)...)
 	}
 	var start int
 	if c.has(formPut) {
-		b, start = BeginText(append(b, c.effects, byte(PutResource)))
+		b, start = schema.BeginText(append(b, c.effects, byte(schema.PutResource)))
 		b = g.appendText(b, resourceTerm, c.target)
 	} else {
-		b, start = BeginText(append(b, c.effects, byte(PutBooking)))
+		b, start = schema.BeginText(append(b, c.effects, byte(schema.PutBooking)))
 		b = n.appendRow(b, c)
 	}
 	if c.has(formTail) {
@@ -107,9 +103,9 @@ func (n *Numbered) AppendResult(b []byte, i int) []byte {
 	} else {
 		b = append(b, noTail[0])
 	}
-	if b = EndText(b, start); c.has(formOrder) {
-		b, start = BeginText(append(b, byte(Order)))
-		b = EndText(AppendLines(append(b, byte(c.parts)), n.linesOf(c)), start)
+	if b = schema.EndText(b, start); c.has(formOrder) {
+		b, start = schema.BeginText(append(b, byte(schema.Order)))
+		b = schema.EndText(schema.AppendLines(append(b, byte(c.parts)), n.linesOf(c)), start)
 	}
 	if c.has(formRest) {
 		b = append(b, n.texts[c.rest:c.end]...)
@@ -123,14 +119,14 @@ const noTail = "\x00"
 // appendRow goes as far as the note.
 func (n *Numbered) appendRow(b []byte, c *numberedCommit) []byte {
 	g := n.glossary
-	b, start := BeginText(append(b, c.row))
+	b, start := schema.BeginText(append(b, c.row))
 	if c.has(formTarget) {
-		b = EndText(n.appendBooking(b, c), start)
+		b = schema.EndText(n.appendBooking(b, c), start)
 	}
 	b = append(b, c.slots)
 	for _, s := range n.slotsOf(c) {
-		b = appendWord(g.appendText(b, resourceTerm, s.resource), uint32(s.Start))
-		b = append(appendWord(b, uint32(s.End-s.Start)), s.choice)
+		b = schema.AppendUint32(g.appendText(b, resourceTerm, s.resource), uint32(s.Start))
+		b = append(schema.AppendUint32(b, uint32(s.End-s.Start)), s.choice)
 	}
 	return g.appendText(g.appendText(b, crewTerm, c.crew), incidentTerm, c.incident)
 }

@@ -1,6 +1,11 @@
 package state
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
+)
 
 // A Numberer turns commits into numbers, and keeps the glossary for them. It keeps none of their texts. Its zero value is ready for use.
 type Numberer struct {
@@ -21,7 +26,7 @@ type knownShape struct {
 const NumberedMax = 4096
 
 // Number fills n with some commits.
-func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Position, id, result string)) {
+func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at schema.Position, id, result string)) {
 	nr.Begin(n)
 	nr.fetchFor(count)
 	for i := range count {
@@ -48,8 +53,8 @@ func (nr *Numberer) End(n *Numbered) {
 }
 
 // addText adds a commit whose result is a row.
-func (nr *Numberer) addText(n *Numbered, at Position, id, result string) {
-	in := ReadRow(result)
+func (nr *Numberer) addText(n *Numbered, at schema.Position, id, result string) {
+	in := schema.ReadRow(result)
 	c := nr.open(&in, n, at, id)
 	nr.takeApart(n, c, &in)
 	if c.rest = uint32(len(n.texts)); in.Rest() != "" {
@@ -74,7 +79,7 @@ func (nr *Numberer) fetchFor(count int) {
 }
 
 // term makes the reader fail if the text can't be one.
-func (nr *Numberer) term(in *RowReader, kind termKind, text string) term {
+func (nr *Numberer) term(in *schema.RowReader, kind termKind, text string) term {
 	const wholeBytes = 16 // more than a stream's definition, which is all that most commits need if they are left whole
 	g, index := &nr.glossary, &nr.numbers[kind]
 	if len(*index) < 2*len(g.terms[kind])+2 {
@@ -83,7 +88,7 @@ func (nr *Numberer) term(in *RowReader, kind termKind, text string) term {
 	place, check := index.find(g, text)
 	if *place == 0 {
 		needed := kind == streamTerm || kind == shapeTerm && text[len(text)-1]&formWhole != 0
-		if in.Require(!in.failed && (needed || !nr.crowded) && g.define(kind, text)); in.failed {
+		if in.Require(!in.Failed() && (needed || !nr.crowded) && g.define(kind, text)); in.Failed() {
 			return 0
 		}
 		n := len(g.terms[kind]) - 1
@@ -110,17 +115,17 @@ func (x termIndex) find(g *Glossary, text string) (place *uint64, check uint64) 
 func (x *termIndex) grow(g *Glossary, kind termKind) {
 	*x = make(termIndex, max(2*len(*x), 8))
 	for n, span := range g.terms[kind] {
-		place, check := x.find(g, frozen(g.within(span)))
+		place, check := x.find(g, mem.Frozen(g.within(span)))
 		*place = check | uint64(span)<<16 | uint64(n)
 	}
 }
 
 // open begins a commit with its id and its stream.
-func (nr *Numberer) open(in *RowReader, n *Numbered, at Position, id string) *numberedCommit {
+func (nr *Numberer) open(in *schema.RowReader, n *Numbered, at schema.Position, id string) *numberedCommit {
 	n.commits = append(n.commits, numberedCommit{})
 	c := &n.commits[len(n.commits)-1]
 	c.seq, c.firstSlot, c.firstLine, c.id = at.Seq, uint32(len(n.slots)), uint32(len(n.lines)), uint32(len(n.texts))
-	if client, counter, counted := splitID(id); counted {
+	if client, counter, counted := schema.SplitID(id); counted {
 		c.counter, c.form, c.client = counter, formCounted, nr.term(in, clientTerm, client)
 	} else {
 		n.texts = appendSpelling(n.texts, id)
@@ -131,17 +136,17 @@ func (nr *Numberer) open(in *RowReader, n *Numbered, at Position, id string) *nu
 }
 
 func (nr *Numberer) stream(stream uint64) term {
-	var in RowReader
+	var in schema.RowReader
 	nr.scratch = little.AppendUint64(nr.scratch[:0], stream)
-	n := nr.term(&in, streamTerm, frozen(nr.scratch))
-	if in.failed {
+	n := nr.term(&in, streamTerm, mem.Frozen(nr.scratch))
+	if in.Failed() {
 		panic("state: more than NumberedMax commits are numbered at a time")
 	}
 	return n
 }
 
 // close ends a commit. If the reader has failed it takes the commit back, and reports false.
-func (nr *Numberer) close(in *RowReader, n *Numbered, c *numberedCommit) bool {
+func (nr *Numberer) close(in *schema.RowReader, n *Numbered, c *numberedCommit) bool {
 	if c.end = uint32(len(n.texts)); c.end > c.rest {
 		c.form |= formRest
 	}
@@ -150,22 +155,22 @@ func (nr *Numberer) close(in *RowReader, n *Numbered, c *numberedCommit) bool {
 	known := &nr.shapes[(little.Uint64(bytes[:])+uint64(c.form)<<12)*0x9e3779b97f4a7c15>>56]
 	if c.shapeTerm = known.term; known.shape != c.shape { // no sound one is zero
 		nr.scratch = append(nr.scratch[:0], bytes[:]...)
-		if c.shapeTerm = nr.term(in, shapeTerm, frozen(nr.scratch)); !in.failed {
+		if c.shapeTerm = nr.term(in, shapeTerm, mem.Frozen(nr.scratch)); !in.Failed() {
 			*known = knownShape{c.shape, c.shapeTerm}
 		}
 	}
-	if in.failed {
+	if in.Failed() {
 		n.commits, n.slots, n.lines, n.texts = n.commits[:len(n.commits)-1], n.slots[:c.firstSlot], n.lines[:c.firstLine], n.texts[:c.id]
 	}
-	return !in.failed
+	return !in.Failed()
 }
 
 // addWhole adds a commit that can't be taken apart. It needs hardly any terms.
-func (nr *Numberer) addWhole(n *Numbered, at Position, id, result string) {
-	var in RowReader
+func (nr *Numberer) addWhole(n *Numbered, at schema.Position, id, result string) {
+	var in schema.RowReader
 	c := nr.open(&in, n, at, id)
-	if in.failed { // its CLIENT is no term
-		in, c.counter, c.form, n.texts = RowReader{}, 0, 0, appendSpelling(n.texts, id)
+	if in.Failed() { // its CLIENT is no term
+		in, c.counter, c.form, n.texts = schema.RowReader{}, 0, 0, appendSpelling(n.texts, id)
 		c.booking, c.tail, c.rest = uint32(len(n.texts)), uint32(len(n.texts)), uint32(len(n.texts))
 	}
 	c.form, n.texts = c.form|formWhole|formRest, append(n.texts, result...)
@@ -176,57 +181,57 @@ func (nr *Numberer) addWhole(n *Numbered, at Position, id, result string) {
 const partedTextsMax = 4 << 10
 
 // takeApart reads a result up to the end of its first effect, or of its order.
-func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) {
-	c.outcome, c.cause, c.flags = Outcome(in.Byte()), Cause(in.Byte()), in.Byte()
-	in.Require(c.flags&resultTimed != 0)
-	if c.author, c.at = nr.term(in, authorTerm, in.Text()), in.Uint32(); c.flags&resultGiven != 0 {
-		from := in.at
+func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *schema.RowReader) {
+	c.outcome, c.cause, c.flags = schema.Outcome(in.Byte()), schema.Cause(in.Byte()), in.Byte()
+	in.Require(c.flags&schema.ResultTimed != 0)
+	if c.author, c.at = nr.term(in, authorTerm, in.Text()), in.Uint32(); c.flags&schema.ResultGiven != 0 {
+		from := in.Offset()
 		_, _ = in.Text(), in.Text()
-		c.given = nr.term(in, givenTerm, in.row[from:in.at])
+		c.given = nr.term(in, givenTerm, in.Span(from, in.Offset()))
 	}
 	c.effects = in.Byte()
-	kind, fields := EffectKind(in.Byte()), ReadRow(in.Text())
+	kind, fields := schema.EffectKind(in.Byte()), schema.ReadRow(in.Text())
 	switch kind {
-	case PutBooking:
+	case schema.PutBooking:
 		nr.takeRowApart(n, c, &fields)
-	case PutResource:
+	case schema.PutResource:
 		c.form, c.target = c.form|formPut, nr.term(&fields, resourceTerm, fields.Text())
 	default:
 		fields.Require(false)
 	}
-	if in.Require(!fields.failed); fields.Rest() != noTail {
+	if in.Require(!fields.Failed()); fields.Rest() != noTail {
 		c.form, n.texts = c.form|formTail, append(n.texts, fields.Rest()...)
 	}
-	if rest := in.Rest(); c.effects > 1 && rest != "" && EffectKind(rest[0]) == Order {
+	if rest := in.Rest(); c.effects > 1 && rest != "" && schema.EffectKind(rest[0]) == schema.Order {
 		in.Byte()
-		order := ReadRow(in.Text())
-		c.form, c.parts, c.lines = c.form|formOrder, Parts(order.Byte()), byte(order.Count(LinesMax))
+		order := schema.ReadRow(in.Text())
+		c.form, c.parts, c.lines = c.form|formOrder, schema.Parts(order.Byte()), byte(order.Count(schema.LinesMax))
 		for range c.lines {
-			n.lines = append(n.lines, Line{order.Uint64(), order.Uint64()})
+			n.lines = append(n.lines, schema.Line{ID: order.Uint64(), Epoch: order.Uint64()})
 		}
 		in.Require(order.Done())
 	}
 }
 
-func (nr *Numberer) takeRowApart(n *Numbered, c *numberedCommit, in *RowReader) {
+func (nr *Numberer) takeRowApart(n *Numbered, c *numberedCommit, in *schema.RowReader) {
 	c.row = in.Byte()
 	nr.takeTarget(n, c, in, in.Text())
-	c.slots = byte(in.Count(SlotsMax))
+	c.slots = byte(in.Count(schema.SlotsMax))
 	for range c.slots {
 		s := numberedSlot{resource: nr.term(in, resourceTerm, in.Text())}
-		s.Start = Minute(in.Uint32())
-		s.End, s.choice = s.Start+Minute(in.Uint32()), uint8(in.Count(ChoiceMax))
-		in.Require(s.Start < s.End && s.End <= MinuteMax)
+		s.Start = schema.Minute(in.Uint32())
+		s.End, s.choice = s.Start+schema.Minute(in.Uint32()), uint8(in.Count(schema.ChoiceMax))
+		in.Require(s.Start < s.End && s.End <= schema.MinuteMax)
 		n.slots = append(n.slots, s)
 	}
 	c.crew = nr.term(in, crewTerm, in.Text())
 	c.incident = nr.term(in, incidentTerm, in.Text())
 }
 
-func (nr *Numberer) takeTarget(n *Numbered, c *numberedCommit, in *RowReader, booking string) {
+func (nr *Numberer) takeTarget(n *Numbered, c *numberedCommit, in *schema.RowReader, booking string) {
 	if booking == "" {
 		return
-	} else if client, counter, counted := splitID(booking); counted {
+	} else if client, counter, counted := schema.SplitID(booking); counted {
 		c.form, c.target, c.targetCounter = c.form|formTarget|formCountedTarget, nr.term(in, clientTerm, client), counter
 	} else {
 		c.form, n.texts = c.form|formTarget, appendSpelling(n.texts, booking)

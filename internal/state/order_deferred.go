@@ -5,6 +5,9 @@ import (
 	"hash/maphash"
 	"strings"
 	"unsafe"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // Only a later edit of the same row reads its order, and most replicas never see one before it has committed. An edit has an entry for
@@ -36,10 +39,10 @@ type recentLines struct {
 }
 
 // appendHashedLines leaves out the epoch zero, which nothing precedes.
-func appendHashedLines(b []byte, by string, lines []Line) (_ []byte, count uint32) {
+func appendHashedLines(b []byte, by string, lines []schema.Line) (_ []byte, count uint32) {
 	for _, l := range lines {
 		if l.Epoch > 0 {
-			b, count = little.AppendUint32(binary.AppendUvarint(b, l.Epoch), hashLine(by, l.ID)), count+1
+			b, count = little.AppendUint32(binary.AppendUvarint(b, l.Epoch), schema.HashLine(by, l.ID)), count+1
 		}
 	}
 	return b, count
@@ -47,7 +50,7 @@ func appendHashedLines(b []byte, by string, lines []Line) (_ []byte, count uint3
 
 // appendEdit packs an edit: the hash of its CLIENT, its counter, a count of lines, and then the one line or the place of several.
 // It also returns the most entries that the edit has.
-func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string, lines []Line) (_ []byte, entries int) {
+func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string, lines []schema.Line) (_ []byte, entries int) {
 	b = append(binary.AppendUvarint(little.AppendUint32(b, client), counter), 0)
 	countAt, count := len(b)-1, uint32(0)
 	if len(lines) <= 1 {
@@ -57,7 +60,7 @@ func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string
 	} else if s.recent == nil {
 		s.recent = new([4096]recentLines)
 	}
-	sum := mix(maphash.String(textSeed, by), maphash.String(textSeed, unsafe.String((*byte)(unsafe.Pointer(&lines[0])), len(lines)*int(unsafe.Sizeof(Line{})))))
+	sum := mix(maphash.String(textSeed, by), maphash.String(textSeed, unsafe.String((*byte)(unsafe.Pointer(&lines[0])), len(lines)*int(unsafe.Sizeof(schema.Line{})))))
 	r := &s.recent[sum%uint64(len(s.recent))]
 	if r.sum != sum || sum == 0 {
 		r.sum, r.at = sum, uint32(len(s.lines))
@@ -71,18 +74,18 @@ func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string
 const inLineSet = 0x80
 
 // readEdit appends the entries of a packed edit for its lines from some epoch on, or else one for its CLIENT.
-func (s *lineSets) readEdit(entries []latest, in *RowReader, parts Parts, from uint64) []latest {
-	edit, count, lines := latest{parts: parts, client: in.word(), counter: in.Uint64()}, in.Byte(), in
+func (s *lineSets) readEdit(entries []schema.OrderEntry, in *schema.RowReader, parts schema.Parts, from uint64) []schema.OrderEntry {
+	edit, count, lines := schema.OrderEntry{Parts: parts, Client: in.Fixed32(), Counter: in.Uint64()}, in.Byte(), in
 	if count&inLineSet != 0 {
-		lines = new(ReadRow(frozen(s.lines[in.Uint32():])))
+		lines = new(schema.ReadRow(mem.Frozen(s.lines[in.Uint32():])))
 	}
 	for range count &^ inLineSet {
-		if epoch, line := lines.Uint64(), lines.word(); epoch >= from {
-			edit.epoch, edit.line = epoch, line
+		if epoch, line := lines.Uint64(), lines.Fixed32(); epoch >= from {
+			edit.Epoch, edit.Line = epoch, line
 			entries = append(entries, edit)
 		}
 	}
-	if edit.epoch == 0 && edit.client != 0 {
+	if edit.Epoch == 0 && edit.Client != 0 {
 		entries = append(entries, edit)
 	}
 	return entries
@@ -98,21 +101,21 @@ func weightOf[T string | []byte](items T) int {
 }
 
 // appendItem is given the weight after it.
-func appendItem(items []byte, parts Parts, edit []byte, weight int) []byte {
+func appendItem(items []byte, parts schema.Parts, edit []byte, weight int) []byte {
 	return little.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight))
 }
 
 // deferOrder reports false if an edit has to be added to its row at once.
-func (t *Tables) deferOrder(target Target, by, id string, parts Parts, lines []Line) bool {
-	client, counter := hashClient(by, id)
+func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Parts, lines []schema.Line) bool {
+	client, counter := schema.HashClient(by, id)
 	edit, entries := t.names.lines.appendEdit(make([]byte, 0, packedEditRoom), client, counter, by, lines)
-	if target.Table == ResourceTable {
+	if target.Table == schema.ResourceTable {
 		n, ok := t.fleet.numbers.find(target.ID)
 		if ok {
 			t.deferPut(n, parts, edit, entries)
 		}
 		return ok
-	} else if target.Table != BookingTable {
+	} else if target.Table != schema.BookingTable {
 		return false
 	}
 	k := t.names.ids.intern(target.ID)
@@ -124,8 +127,8 @@ func (t *Tables) deferOrder(target Target, by, id string, parts Parts, lines []L
 	return ok
 }
 
-func (t *Tables) deferPut(n resourceNumber, parts Parts, edit []byte, entries int) {
-	if extend(&t.deferred, int(n)+1); t.deferred[n] == nil {
+func (t *Tables) deferPut(n resourceNumber, parts schema.Parts, edit []byte, entries int) {
+	if mem.Extend(&t.deferred, int(n)+1); t.deferred[n] == nil {
 		t.deferred[n] = make([]byte, 0, 2*packedEditRoom)
 	}
 	weight := weightOf(t.deferred[n]) + entries
@@ -135,13 +138,13 @@ func (t *Tables) deferPut(n resourceNumber, parts Parts, edit []byte, entries in
 }
 
 // orderWith appends a booking's order as it is after a packed edit. It reports false if the order has to be settled first.
-func (t *Tables) orderWith(b []byte, row string, parts Parts, edit []byte, entries int) ([]byte, bool) {
+func (t *Tables) orderWith(b []byte, row string, parts schema.Parts, edit []byte, entries int) ([]byte, bool) {
 	const shortBytes = 64 // so few entries leave room for another
 	weight := entries
 	switch {
 	case !isDeferred(row) && entries == 1 && len(row) < shortBytes: // its entry is no larger than an item
-		in, b := ReadRow(frozen(edit)), append(b, row...)
-		for _, l := range t.names.lines.readEdit(make([]latest, 0, 1), &in, parts, 1) {
+		in, b := schema.ReadRow(mem.Frozen(edit)), append(b, row...)
+		for _, l := range t.names.lines.readEdit(make([]schema.OrderEntry, 0, 1), &in, parts, 1) {
 			b = raise(b, l)
 		}
 		return b, true
@@ -150,7 +153,7 @@ func (t *Tables) orderWith(b []byte, row string, parts Parts, edit []byte, entri
 	case isDeferred(row):
 		b, weight = append(b, row...), weight+weightOf(row)
 	default:
-		b, weight = AppendText(append(b, deferredMark...), row), weight+countEntries(row)
+		b, weight = schema.AppendText(append(b, deferredMark...), row), weight+countEntries(row)
 	}
 	return appendItem(b, parts, edit, weight), weight <= deferredWeightMax && len(b) <= deferredRowBytesMax
 }
@@ -179,18 +182,18 @@ func appendDropped(b []byte, row string) []byte {
 }
 
 // settleOrder comes before the order of a row is read.
-func (v *view) settleOrder(target Target) {
+func (v *view) settleOrder(target schema.Target) {
 	t, ok := v.rows.(*Tables)
 	if !ok {
 		t = v.rows.(*Overlay).base
 	}
 	switch target.Table {
-	case BookingTable:
+	case schema.BookingTable:
 		if k := v.keyOf(target.ID); isDeferred(t.extra(orders, k)) {
 			t.names.mayChange()
 			t.settleBooking(k)
 		}
-	case ResourceTable:
+	case schema.ResourceTable:
 		if n, ok := t.fleet.numbers.find(target.ID); ok {
 			if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
 				t.names.mayChange()
@@ -201,23 +204,23 @@ func (v *view) settleOrder(target Target) {
 }
 
 func (t *Tables) settle(n resourceNumber) {
-	t.addItems(Target{ResourceTable, t.fleet.members[n].ID}, ReadRow(frozen(t.deferred[n])))
+	t.addItems(schema.Target{Table: schema.ResourceTable, ID: t.fleet.members[n].ID}, schema.ReadRow(mem.Frozen(t.deferred[n])))
 	t.deferred[n] = nil
 }
 
 // settleBooking needs a row that is deferred.
 func (t *Tables) settleBooking(k key) {
-	in := ReadRow(strings.Clone(t.extra(orders, k)[len(deferredMark):])) // a copy, since the row is about to change
+	in := schema.ReadRow(strings.Clone(t.extra(orders, k)[len(deferredMark):])) // a copy, since the row is about to change
 	t.setExtra(orders, k, []byte(in.Text()))
-	t.addItems(Target{BookingTable, t.names.ids.id(k)}, in)
+	t.addItems(schema.Target{Table: schema.BookingTable, ID: t.names.ids.id(k)}, in)
 }
 
-func (t *Tables) addItems(target Target, in RowReader) {
-	for ; in.Rest() != ""; in.take(2) {
+func (t *Tables) addItems(target schema.Target, in schema.RowReader) {
+	for ; in.Rest() != ""; in.Take(2) {
 		if parts := in.Byte(); parts == dropsOrder {
 			t.setExtra(orders, t.keyOf(target.ID), nil)
 		} else {
-			t.latest = t.names.lines.readEdit(t.latest[:0], &in, Parts(parts), 1)
+			t.latest = t.names.lines.readEdit(t.latest[:0], &in, schema.Parts(parts), 1)
 			t.addToOrder(target, t.latest)
 		}
 	}

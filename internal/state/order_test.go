@@ -6,26 +6,29 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+
+	"emberline/internal/expect"
+	"emberline/internal/schema"
 )
 
-var theTender = Target{ResourceTable, "T"}
+var theTender = schema.Target{Table: schema.ResourceTable, ID: "T"}
 
 // edited commits a put of the tender by ana, which sets some parts.
-func edited(t *testing.T, s *Tables, id string, parts Parts, lines ...Line) {
+func edited(t *testing.T, s *Tables, id string, parts schema.Parts, lines ...schema.Line) {
 	t.Helper()
 	seq := s.Passed(1) + 1
-	equal(t, "error", s.Apply(seq, 1, seq, id, resultOf(put("T"), Effect{Kind: Order, Parts: parts, Lines: lines})), nil)
+	expect.Equal(t, "error", s.Apply(seq, 1, seq, id, resultOf(put("T"), schema.Effect{Kind: schema.Order, Parts: parts, Lines: lines})), nil)
 }
 
 // everyForm returns the tables as they are, from a checkpoint, and from a base.
 func everyForm(t *testing.T, s *Tables) []*Tables {
 	t.Helper()
 	var saved bytes.Buffer
-	equal(t, "error", s.WriteCheckpoint(&saved), nil)
+	expect.Equal(t, "error", s.WriteCheckpoint(&saved), nil)
 	restarted, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	archived := s.Fork()
-	commit(t, archived, Effect{Kind: Archive, Before: 100})
+	commit(t, archived, schema.Effect{Kind: schema.Archive, Before: 100})
 	return []*Tables{s, restarted, loaded(t, rowsOf(archived))}
 }
 
@@ -33,26 +36,26 @@ func TestWhatAnEditFollows(t *testing.T) {
 	s := New()
 	edited(t, s, "tablet:9", 1)
 	edited(t, s, "tablet:5", 2)
-	edited(t, s, "phone:1", 4, Line{7, 3})
-	edited(t, s, "a-uuid", 8, Line{8, 2}, Line{9, 2})
+	edited(t, s, "phone:1", 4, schema.Line{ID: 7, Epoch: 3})
+	edited(t, s, "a-uuid", 8, schema.Line{ID: 8, Epoch: 2}, schema.Line{ID: 9, Epoch: 2})
 	for _, s := range everyForm(t, s) {
 		for _, c := range []struct {
 			by, id string
-			lines  []Line
-			want   Parts
+			lines  []schema.Line
+			want   schema.Parts
 		}{
 			{"ana", "tablet:4", nil, 1 | 2},
 			{"ana", "tablet:6", nil, 1},
 			{"ana", "tablet:10", nil, 0},
-			{"ben", "tablet:4", []Line{{7, 0}}, 0},
-			{"ana", "radio:1", []Line{{7, 2}}, 4},
-			{"ana", "radio:1", []Line{{7, 3}}, 0},
-			{"ana", "radio:1", []Line{{6, 0}}, 0},
-			{"ana", "phone:2", []Line{{7, 0}}, 0}, // counters outrank lines
-			{"ana", "other-uuid", []Line{{7, 0}, {9, 1}}, 4 | 8},
+			{"ben", "tablet:4", []schema.Line{{ID: 7, Epoch: 0}}, 0},
+			{"ana", "radio:1", []schema.Line{{ID: 7, Epoch: 2}}, 4},
+			{"ana", "radio:1", []schema.Line{{ID: 7, Epoch: 3}}, 0},
+			{"ana", "radio:1", []schema.Line{{ID: 6, Epoch: 0}}, 0},
+			{"ana", "phone:2", []schema.Line{{ID: 7, Epoch: 0}}, 0}, // counters outrank lines
+			{"ana", "other-uuid", []schema.Line{{ID: 7, Epoch: 0}, {ID: 9, Epoch: 1}}, 4 | 8},
 		} {
 			got, _ := s.Superseded(theTender, c.by, c.id, c.lines)
-			equal(t, fmt.Sprintf("the parts of %+v", c), got, c.want)
+			expect.Equal(t, fmt.Sprintf("the parts of %+v", c), got, c.want)
 		}
 	}
 }
@@ -61,19 +64,19 @@ func TestWhatAnEditFollows(t *testing.T) {
 func TestALineTakesNoMoreRoomAsItGrows(t *testing.T) {
 	s := New()
 	for epoch := range uint64(1000) {
-		edited(t, s, fmt.Sprint("uuid-", epoch), 1, Line{7, epoch})
+		edited(t, s, fmt.Sprint("uuid-", epoch), 1, schema.Line{ID: 7, Epoch: epoch})
 	}
-	parts, looked := s.Superseded(theTender, "ana", "late", []Line{{7, 998}})
-	equal(t, "parts, and entries looked at", []int{int(parts), looked}, []int{1, 1})
+	parts, looked := s.Superseded(theTender, "ana", "late", []schema.Line{{ID: 7, Epoch: 998}})
+	expect.Equal(t, "parts, and entries looked at", []int{int(parts), looked}, []int{1, 1})
 }
 
 func TestAFenceOfLevelTwoStillSupersedes(t *testing.T) {
 	s := New()
-	commit(t, s, put("T"), Effect{Kind: AddFence, Fence: Fence{theTender, []Position{{7, 300}}}})
+	commit(t, s, put("T"), schema.Effect{Kind: schema.AddFence, Fence: schema.Fence{Target: theTender, UpTo: []schema.Position{{Stream: 7, Seq: 300}}}})
 	for _, s := range everyForm(t, s) {
 		for seq, want := range map[uint64]bool{1: true, 300: true, 301: false} {
-			parts, _ := s.Superseded(theTender, "ana", "late", []Line{{7, seq}})
-			equal(t, fmt.Sprint("write ", seq, " is superseded"), parts != 0, want)
+			parts, _ := s.Superseded(theTender, "ana", "late", []schema.Line{{ID: 7, Epoch: seq}})
+			expect.Equal(t, fmt.Sprint("write ", seq, " is superseded"), parts != 0, want)
 		}
 	}
 }
@@ -82,13 +85,13 @@ func TestAFenceOfLevelTwoStillSupersedes(t *testing.T) {
 func TestARowForgetsNoEdit(t *testing.T) {
 	type edit struct {
 		client, counter int
-		parts           Parts
-		Line
+		parts           schema.Parts
+		schema.Line
 	}
 	random, s := rand.New(rand.NewPCG(1, 2)), New()
 	draw := func() edit {
 		lines := []uint64{3, 4000}[random.IntN(2)] // a few lines have many CLIENTs
-		return edit{random.IntN(1500), 1 + random.IntN(1_000_000), 1 << random.IntN(3), Line{random.Uint64N(lines), random.Uint64N(3 + 600/lines)}}
+		return edit{random.IntN(1500), 1 + random.IntN(1_000_000), 1 << random.IntN(3), schema.Line{ID: random.Uint64N(lines), Epoch: random.Uint64N(3 + 600/lines)}}
 	}
 	id := func(e edit) string { return fmt.Sprint("c", e.client, ":", e.counter) }
 	var all []edit
@@ -99,7 +102,7 @@ func TestARowForgetsNoEdit(t *testing.T) {
 	}
 	for _, s := range everyForm(t, s) {
 		for range 3000 {
-			late, want := draw(), Parts(0)
+			late, want := draw(), schema.Parts(0)
 			if s.Base() != 0 && late.Epoch == 0 {
 				continue // see firstEdits
 			}
@@ -108,7 +111,7 @@ func TestARowForgetsNoEdit(t *testing.T) {
 					want |= e.parts
 				}
 			}
-			if got, looked := s.Superseded(theTender, "ana", id(late), []Line{late.Line}); got != want || looked > 500 {
+			if got, looked := s.Superseded(theTender, "ana", id(late), []schema.Line{late.Line}); got != want || looked > 500 {
 				t.Fatalf("%+v: got the parts %b after %d entries, want %b", late, got, looked, want)
 			}
 		}

@@ -5,6 +5,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A tracker begins a line with every move, and an edit that one of those follows may be in a dark camp for any time.
@@ -25,11 +28,11 @@ const (
 )
 
 // nodes yields the ids on the way from a row towards a hash. It spells them in room, where they last until that is used again.
-func nodes(room []byte, tree string, t Target, hash uint32) iter.Seq[string] {
+func nodes(room []byte, tree string, t schema.Target, hash uint32) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		id := append(append(append(room, tree...), orderPrefixes[t.Table]...), t.ID...)
 		for id = append(id, '/'); ; hash >>= 3 {
-			if id = append(id, byte('0'+hash&7)); !yield(frozen(id)) {
+			if id = append(id, byte('0'+hash&7)); !yield(mem.Frozen(id)) {
 				return
 			}
 		}
@@ -47,27 +50,27 @@ func rowOfNode(id string) string {
 }
 
 // spill files the entries that have left a row under their CLIENTs, and under their lines.
-func (v *view) spill(t Target, left []latest) {
-	byClient := func(i int) latest {
-		return latest{parts: left[i].parts, client: left[i].client, counter: left[i].counter}
+func (v *view) spill(t schema.Target, left []schema.OrderEntry) {
+	byClient := func(i int) schema.OrderEntry {
+		return schema.OrderEntry{Parts: left[i].Parts, Client: left[i].Client, Counter: left[i].Counter}
 	}
 	for i, l := range left {
 		// An edit has an entry for each of its lines. To file its CLIENT again only moves that to the end of its node.
-		if l.client != 0 && (i == 0 || i == len(left)-1 || byClient(i-1) != byClient(i) || byClient(i+1) != byClient(i)) {
+		if l.Client != 0 && (i == 0 || i == len(left)-1 || byClient(i-1) != byClient(i) || byClient(i+1) != byClient(i)) {
 			v.file(otherEdits, t, byClient(i))
 		}
-		if l.counter = 0; l.epoch == 1 {
+		if l.Counter = 0; l.Epoch == 1 {
 			v.file(firstEdits, t, l)
-		} else if l.epoch > 1 {
+		} else if l.Epoch > 1 {
 			v.file(otherEdits, t, l)
 		}
 	}
 }
 
-func (v *view) file(tree string, t Target, l latest) {
-	hash := l.line
-	if l.epoch == 0 {
-		hash = l.client
+func (v *view) file(tree string, t schema.Target, l schema.OrderEntry) {
+	hash := l.Line
+	if l.Epoch == 0 {
+		hash = l.Client
 	}
 	for id := range nodes(v.spare.nodeID[:0], tree, t, hash) {
 		k := v.names.ids.intern(id)
@@ -76,8 +79,8 @@ func (v *view) file(tree string, t Target, l latest) {
 			if countEntries(node) >= nodeMax {
 				continue
 			}
-			v.row = l.append(append(v.row[:0], node...))
-		} else if v.row = lessOutranked(raise(append(v.row[:0], node...), l), l); countEntries(frozen(v.row)) > nodeMax {
+			v.row = l.Append(append(v.row[:0], node...))
+		} else if v.row = lessOutranked(raise(append(v.row[:0], node...), l), l); countEntries(mem.Frozen(v.row)) > nodeMax {
 			continue
 		}
 		v.rows.setExtra(orders, k, v.row)
@@ -86,20 +89,20 @@ func (v *view) file(tree string, t Target, l latest) {
 }
 
 // lessOutranked keeps two CLIENTs' entries for the line and the parts of l. Whatever precedes a third, lower one precedes one of those.
-func lessOutranked(row []byte, l latest) []byte {
+func lessOutranked(row []byte, l schema.OrderEntry) []byte {
 	lowest, epoch, alike := 0, uint64(0), 0
-	for at, end := 0, 0; at < len(row) && l.epoch != 0; at = end {
-		if end = entryEnd(frozen(row), at); end-at < 4 || binary.LittleEndian.Uint32(row[end-4:]) != l.line {
+	for at, end := 0, 0; at < len(row) && l.Epoch != 0; at = end {
+		if end = entryEnd(mem.Frozen(row), at); end-at < 4 || binary.LittleEndian.Uint32(row[end-4:]) != l.Line {
 			continue
 		}
-		if o := entryIn(row[at:end]); o.epoch != 0 && o.parts == l.parts {
-			if alike++; alike == 1 || o.epoch < epoch {
-				lowest, epoch = at, o.epoch
+		if o := entryIn(row[at:end]); o.Epoch != 0 && o.Parts == l.Parts {
+			if alike++; alike == 1 || o.Epoch < epoch {
+				lowest, epoch = at, o.Epoch
 			}
 		}
 	}
 	if alike > 2 {
-		return slices.Delete(row, lowest, entryEnd(frozen(row), lowest))
+		return slices.Delete(row, lowest, entryEnd(mem.Frozen(row), lowest))
 	}
 	return row
 }

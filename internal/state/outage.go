@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
+	"emberline/internal/schema"
 )
 
 // An outage stands for the writes that have put some slots out of service. The hash is of
@@ -15,9 +15,6 @@ type outage struct {
 	by        owner  // the author of one of them
 	tentative bool
 }
-
-// NameHash returns a short hash that is never zero, and is the same in every release.
-func NameHash(name string) uint32 { return uint32(xxhash.Sum64String(name))>>5 | 1<<27 }
 
 func (o *outage) add(other outage) {
 	*o = outage{o.hash + other.hash, other.by, o.tentative || other.tentative}
@@ -38,49 +35,29 @@ func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
 		}
 		for _, w := range m.windows {
 			if w.Overlaps(g.Window) {
-				f(outage{NameHash(w.ID), v.names.owners.intern(w.By), w.Tentative}, w)
+				f(outage{schema.NameHash(w.ID), v.names.owners.intern(w.By), w.Tentative}, w)
 			}
 		}
 	}
 }
 
-// outagesMax is the most outages in a list. No write has room for more.
-const outagesMax = 2048
-
-// AppendOutages appends a count and the hashes of that many outages.
-func AppendOutages(b []byte, hashes []uint32) []byte {
-	b = binary.AppendUvarint(b, uint64(len(hashes)))
-	for _, h := range hashes {
-		b = binary.LittleEndian.AppendUint32(b, h)
-	}
-	return b
-}
-
-// Outages reads what AppendOutages wrote.
-func (in *RowReader) Outages() (hashes []uint32) {
-	for range in.Count(min(outagesMax, len(in.Rest()))) {
-		hashes = append(hashes, in.word())
-	}
-	return hashes
-}
-
 // acknowledgedOf returns the outages of a booking that have been acknowledged, in order, each after the hash of the name that did so.
 func (v *view) acknowledgedOf(k key) (all []uint64) {
-	for in := ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
-		all = append(all, uint64(in.word())|uint64(in.word())<<32)
+	for in := schema.ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
+		all = append(all, uint64(in.Fixed32())|uint64(in.Fixed32())<<32)
 	}
 	return all
 }
 
 // acknowledgedMax is the most that are kept for one name and booking. Only made-up marks have so many.
-const acknowledgedMax = 4 * outagesMax
+const acknowledgedMax = 4 * schema.OutagesMax
 
 // acknowledge adds to those. None is taken back, so marks need no order.
 func (v *view) acknowledge(k key, name string, outages []uint32) {
 	if len(outages) == 0 {
 		return
 	}
-	all, by := v.acknowledgedOf(k), uint64(NameHash(name))<<32
+	all, by := v.acknowledgedOf(k), uint64(schema.NameHash(name))<<32
 	from, _ := slices.BinarySearch(all, by)
 	if to, _ := slices.BinarySearch(all, by+1<<32); to-from > acknowledgedMax {
 		all = slices.Delete(all, from, to)
@@ -98,7 +75,7 @@ func (v *view) acknowledge(k key, name string, outages []uint32) {
 
 // outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.
 func (v *view) outagesOf(k key, name string, slots []grant) (news, seen []uint32) {
-	all, by := v.acknowledgedOf(k), uint64(NameHash(name))<<32
+	all, by := v.acknowledgedOf(k), uint64(schema.NameHash(name))<<32
 	v.eachOutage(slots, func(o outage, _ *ServiceWindow) {
 		if _, ok := slices.BinarySearch(all, by|uint64(o.hash)); ok {
 			seen = append(seen, o.hash)
@@ -122,10 +99,10 @@ func (v *view) outageIsMixed(k key, out outage) bool {
 }
 
 // downtimes yields the times at which resources are out of service.
-func (v *view) downtimes() iter.Seq2[resourceNumber, Window] {
-	return func(yield func(resourceNumber, Window) bool) {
+func (v *view) downtimes() iter.Seq2[resourceNumber, schema.Window] {
+	return func(yield func(resourceNumber, schema.Window) bool) {
 		for n, m := range v.fleet.members {
-			if !m.InService && !yield(resourceNumber(n), Window{End: MinuteMax}) {
+			if !m.InService && !yield(resourceNumber(n), schema.Window{End: schema.MinuteMax}) {
 				return
 			}
 			for _, w := range m.windows {

@@ -3,6 +3,8 @@ package state
 import (
 	"fmt"
 	"slices"
+
+	"emberline/internal/schema"
 )
 
 // An undoLog has what an overlay needs to take its latest steps back.
@@ -16,9 +18,9 @@ type undoLog struct {
 // A step is what Undo needs to know of the state before one write.
 type step struct {
 	sum                 uint64
-	before              Position // of the write's stream; Seq is 0 if the overlay had no write of it
-	replaced, reversals int32    // lengths in the undoLog
-	granted             int32    // and in the overlay
+	before              schema.Position // of the write's stream; Seq is 0 if the overlay had no write of it
+	replaced, reversals int32           // lengths in the undoLog
+	granted             int32           // and in the overlay
 }
 
 // A replacement is what a key had before a step changed it.
@@ -53,7 +55,7 @@ func (o *Overlay) Freeze(steps int) {
 func (o *Overlay) beginStep(stream uint64) {
 	u := &o.undo
 	u.steps = append(u.steps, step{
-		o.sum, Position{stream, o.passed[stream]}, int32(len(u.replaced)), int32(len(u.reversals)), int32(len(o.granted)),
+		o.sum, schema.Position{Stream: stream, Seq: o.passed[stream]}, int32(len(u.replaced)), int32(len(u.reversals)), int32(len(o.granted)),
 	})
 }
 

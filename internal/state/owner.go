@@ -3,6 +3,9 @@ package state
 import (
 	"slices"
 	"strings"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // An owner stands for the name that owns a booking, together with the crew and the incident that
@@ -11,12 +14,9 @@ import (
 // differ from replica to replica, and only their names may affect a result.
 type owner uint32
 
-// Labels are what bookings are listed by.
-type Labels struct{ Owner, Crew, Incident string }
-
 // A labelRow is all that an owner stands for. The last two are empty if they are as usual; see Effect.SetRow.
 type labelRow struct {
-	Labels
+	schema.Labels
 	maker, noted string
 }
 
@@ -46,10 +46,12 @@ func (t *ownerTable) clone() *ownerTable {
 	return &ownerTable{names: t.names.clone(), keys: ownerKeys{t.keys.upTo, slices.Clip(t.keys.slow)}}
 }
 
-func (t *ownerTable) intern(name string) owner { return t.label(labelRow{Labels: Labels{Owner: name}}) }
+func (t *ownerTable) intern(name string) owner {
+	return t.label(labelRow{Labels: schema.Labels{Owner: name}})
+}
 
 func (t *ownerTable) label(l labelRow) owner {
-	row := frozen(l.append(make([]byte, 0, 128)))
+	row := mem.Frozen(l.append(make([]byte, 0, 128)))
 	return t.internRow(row, hashText(row))
 }
 
@@ -61,9 +63,9 @@ func (t *ownerTable) internRow(row string, hash textHash) owner {
 
 func (l *labelRow) append(b []byte) []byte {
 	if b = append(b, l.Owner...); l.maker != "" || l.noted != "" {
-		b = append(AppendText(AppendText(AppendText(append(b, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
+		b = append(schema.AppendText(schema.AppendText(schema.AppendText(append(b, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
 	} else if l.Crew != "" || l.Incident != "" {
-		b = append(AppendText(append(b, labelSeparator), l.Crew), l.Incident...)
+		b = append(schema.AppendText(append(b, labelSeparator), l.Crew), l.Incident...)
 	}
 	return b
 }
@@ -71,7 +73,7 @@ func (l *labelRow) append(b []byte) []byte {
 // name returns the names that o stands for. It is empty for anybody.
 func (t *ownerTable) name(o owner) string { return t.labels(o).Owner }
 
-func (t *ownerTable) labels(o owner) Labels { return t.unpack(o).Labels }
+func (t *ownerTable) labels(o owner) schema.Labels { return t.unpack(o).Labels }
 
 func (t *ownerTable) unpack(o owner) (l labelRow) {
 	if o == anybody {
@@ -82,7 +84,7 @@ func (t *ownerTable) unpack(o owner) (l labelRow) {
 		end++
 	}
 	l.Owner = row[:end]
-	in := ReadRow(row[end:])
+	in := schema.ReadRow(row[end:])
 	if in.Byte() == rareSeparator {
 		l.maker, l.noted = in.Text(), in.Text()
 	}
@@ -91,7 +93,7 @@ func (t *ownerTable) unpack(o owner) (l labelRow) {
 }
 
 // ownerBit stands for a name in a small filter, which it shares with one name in 64.
-func ownerBit(name string) uint64 { return 1 << (NameHash(name) % 64) }
+func ownerBit(name string) uint64 { return 1 << (schema.NameHash(name) % 64) }
 
 // cancellers returns for whom an id that no write has yet is cancelled, after one more cancel.
 func (t *ownerTable) cancellers(r record, name string, ifOwn bool) owner {

@@ -53,5 +53,5 @@ func (t *ownerTable) key(o owner, kind labelKind) string {
 	case slow && kind == byIncident:
 		return t.keys.slow[i].incident
 	}
-	return t.labels(o).key(kind)
+	return labelsKey(t.labels(o), kind)
 }

@@ -1,10 +1,14 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/schema/geo"
+)
 
 // A place is where a resource is.
 type place struct {
-	vector
+	geo.Vector
 	resource resourceNumber
 	tags     tagList
 }
@@ -19,7 +23,7 @@ func (ps places) rank(p place) int {
 	from, to := 0, len(ps)
 	for from < to {
 		middle := int(uint(from+to) / 2)
-		if q := &ps[middle]; q.z < p.z || (q.z == p.z && q.resource < p.resource) {
+		if q := &ps[middle]; q.Z < p.Z || (q.Z == p.Z && q.resource < p.resource) {
 			from = middle + 1
 		} else {
 			to = middle

@@ -3,6 +3,9 @@ package state
 import (
 	"math/bits"
 	"unsafe"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a time, the processor
@@ -72,7 +75,7 @@ func (f *follower) sortSteps(commits []numberedCommit) {
 	b.loose, b.looseEdits = (1<<len(commits)-1)&^b.counted&^with(formWhole), with(formTarget)&^b.countedEdits
 	b.firstSlot = commits[0].firstSlot
 	slots := f.from.slots[b.firstSlot : last.firstSlot+uint32(last.slots)]
-	b.grants = resize(b.grants, len(slots))
+	b.grants = mem.Resize(b.grants, len(slots))
 	for i, s := range slots {
 		b.grants[i] = grant{s.Window, f.meanings.resources[s.resource].number - 1, s.choice}
 	}
@@ -120,7 +123,7 @@ func (f *follower) fetchPages() {
 func (f *follower) findKeys() {
 	q, ids := &f.ahead, f.names.ids
 	for i := range f.counted.all {
-		if s := f.step(i); s.usual || OutcomeOf(f.from.text(s.rest, s.end)) != Declined {
+		if s := f.step(i); s.usual || schema.OutcomeOf(f.from.text(s.rest, s.end)) != schema.Declined {
 			s.own = f.countedKey(s.client, s.counter)
 			s.key = s.own
 		}
@@ -216,7 +219,7 @@ func (d *dictionary[N]) fetchEntry(q *fetcher, hash textHash) {
 func (d *dictionary[N]) fetchText(q *fetcher, hash textHash) (N, bool) {
 	for i := int(hash); len(d.index) > 0; i++ {
 		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash {
-			fetchText(q, frozen(d.texts[e.start:e.end]))
+			fetchText(q, mem.Frozen(d.texts[e.start:e.end]))
 			return N(e.number), true
 		} else if e.hash == 0 {
 			break
@@ -323,7 +326,7 @@ func (l *ledger) fetchDead(q *fetcher, chunk int) {
 // fetchRows asks for the rows of a page, if there is such a page.
 func (l *ledger) fetchRows(q *fetcher, n int) {
 	if n >= 0 && l.pages[n].rows != 0 {
-		fetchText(q, frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
+		fetchText(q, mem.Frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
 	}
 }
 
@@ -344,7 +347,7 @@ func (c *calendar) fetchBounds(q *fetcher) {
 }
 
 // fetchLeaf returns the number of the leaf.
-func (c *calendar) fetchLeaf(q *fetcher, m Minute) (n uint32) {
+func (c *calendar) fetchLeaf(q *fetcher, m schema.Minute) (n uint32) {
 	if len(c.leaves) > 0 {
 		n = uint32(c.searchLeaves(m))
 		l := c.leaves[n].leaf

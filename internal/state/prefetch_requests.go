@@ -1,9 +1,11 @@
 package state
 
+import "emberline/internal/schema"
+
 // A Coming is what is known of a write that is about to be decided.
 type Coming struct {
-	ID, Booking string // the latter if it is an edit
-	Slots       []Slot // that it is likely to try
+	ID, Booking string        // the latter if it is an edit
+	Slots       []schema.Slot // that it is likely to try
 }
 
 // ComingMax is how many writes Expect takes at a time.
@@ -17,7 +19,7 @@ type comingID struct {
 type comingSlot struct {
 	hash     textHash
 	resource resourceNumber
-	start    Minute
+	start    schema.Minute
 }
 
 // An Expecter is a state that can be told which writes are coming.

@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+
+	"emberline/internal/schema"
 )
 
 // A thief can replace an owner's answers, and so hide that it counts on slots which its booking no longer has. Only
@@ -11,25 +13,25 @@ import (
 
 // reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
 // A dead record has that in itself, and so takes it to the shelf.
-func (r record) reach(extra string) Minute {
-	end := Minute(new(ReadRow(extra)).Uint64())
+func (r record) reach(extra string) schema.Minute {
+	end := schema.Minute(new(schema.ReadRow(extra)).Uint64())
 	if r.isDead() {
 		return max(end, r.start)
 	}
 	return end
 }
 
-func (t *Tables) reach(k key, r record) Minute { return r.reach(t.extra(reaches, k)) }
+func (t *Tables) reach(k key, r record) schema.Minute { return r.reach(t.extra(reaches, k)) }
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
-func (v *view) noteReach(k key, end, now Minute) {
+func (v *view) noteReach(k key, end, now schema.Minute) {
 	if t, ok := v.rows.(*Tables); ok && end > now && end > t.reach(k, t.record(k)) {
 		t.ledger.raiseReach(t.ledger.edit(k), end, now)
 		t.ledger.done()
 	}
 }
 
-func (l *ledger) raiseReach(e *entry, end, now Minute) {
+func (l *ledger) raiseReach(e *entry, end, now schema.Minute) {
 	if end <= now || end <= e.reach(e.parts[reaches.part()]) {
 		return
 	} else if e.isDead() {
@@ -39,12 +41,12 @@ func (l *ledger) raiseReach(e *entry, end, now Minute) {
 	}
 }
 
-func (l *ledger) setReach(e *entry, end Minute) {
+func (l *ledger) setReach(e *entry, end schema.Minute) {
 	e.setPart(reaches.part(), l.keep(binary.AppendUvarint(l.texts, uint64(end))))
 }
 
 // keepReach is for an entry that is about to exchange its slots for others, given when each end.
-func (l *ledger) keepReach(e *entry, had, now Minute) {
+func (l *ledger) keepReach(e *entry, had, now schema.Minute) {
 	if e.isDead() {
 		had = e.start
 	}
@@ -64,25 +66,25 @@ func (t *Tables) mayHideOpenTime(k key, r record) bool {
 		return false
 	}
 	for h := range heads(t.notices(k)) {
-		if slices.ContainsFunc(t.unpack(k, h).Answers, func(a Answer) bool { return a.To != Credentials{} }) {
+		if slices.ContainsFunc(t.unpack(k, h).Answers, func(a schema.Answer) bool { return a.To != schema.Credentials{} }) {
 			return true
 		}
 	}
-	return t.names.sources.list[r.source].Credentials != Credentials{}
+	return t.names.sources.list[r.source].Credentials != schema.Credentials{}
 }
 
-// reach is lasts without the answers that last for ever. Those stand for replaced ones, which have been noted.
-func (n *Notice) reach() (end Minute) {
+// noticeReach is lasts without the answers that last for ever. Those stand for replaced ones, which have been noted.
+func noticeReach(n *schema.Notice) (end schema.Minute) {
 	for i := range n.Answers {
 		a := &n.Answers[i]
-		if end = max(end, EndOf(a.Slots)); a.Until != MinuteMax {
+		if end = max(end, schema.EndOf(a.Slots)); a.Until != schema.MinuteMax {
 			end = max(end, a.Until)
 		}
 	}
 	return end
 }
 
-func endOfGrants(grants []grant) (end Minute) {
+func endOfGrants(grants []grant) (end schema.Minute) {
 	for _, g := range grants {
 		end = max(end, g.End)
 	}
@@ -91,22 +93,22 @@ func endOfGrants(grants []grant) (end Minute) {
 
 // doubtRevoked lists every booking with an open answer that has replaced another, and was given to
 // what is now revoked. It may have been given to a thief, and the owner may still go by the answer before.
-func (t *Tables) doubtRevoked(rev *Revocation) {
-	if !slices.ContainsFunc(t.names.sources.list, func(s source) bool { return rev.barsGiven(s.Credentials, rev.Name) != CauseNone }) {
+func (t *Tables) doubtRevoked(rev *schema.Revocation) {
+	if !slices.ContainsFunc(t.names.sources.list, func(s source) bool { return rev.BarsGiven(s.Credentials, rev.Name) != schema.CauseNone }) {
 		return
 	}
 	var suspects []finding
-	var n Notice
+	var n schema.Notice
 	for p := range t.postings {
 		for h := range heads(p.notices) {
-			in, name := ReadRow(h.rest), t.names.owners.name(h.owner)
-			if in.noticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a Answer) bool { return rev.barsGiven(a.To, name) != CauseNone }) {
+			in, name := schema.ReadRow(h.rest), t.names.owners.name(h.owner)
+			if in.NoticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a schema.Answer) bool { return rev.BarsGiven(a.To, name) != schema.CauseNone }) {
 				suspects = append(suspects, finding{key: p.key, owner: h.owner})
 			}
 		}
 	}
 	for k, r := range t.ledger.all() {
-		if r.source != 0 && rev.barsGiven(t.names.sources.list[r.source].Credentials, t.names.owners.name(r.owner)) != CauseNone {
+		if r.source != 0 && rev.BarsGiven(t.names.sources.list[r.source].Credentials, t.names.owners.name(r.owner)) != schema.CauseNone {
 			suspects = append(suspects, finding{key: k, owner: r.owner})
 		}
 	}
@@ -115,30 +117,23 @@ func (t *Tables) doubtRevoked(rev *Revocation) {
 	}
 }
 
-func (r *Revocation) barsGiven(to Credentials, name string) Cause {
-	if to == (Credentials{}) {
-		return CauseNone
-	}
-	return r.bars(to.of(name))
-}
-
-func (t *Tables) doubtAnswers(rev *Revocation, k key, name string) {
-	n, why, until := t.notice(k, name), CauseNone, MinuteMax
+func (t *Tables) doubtAnswers(rev *schema.Revocation, k key, name string) {
+	n, why, until := t.notice(k, name), schema.CauseNone, schema.MinuteMax
 	status, now := t.standingFor(k, name)
-	if open := t.season.Before; open != 0 && max(t.reach(k, t.record(k)), EndOf(now)) <= open {
+	if open := t.season.Before; open != 0 && max(t.reach(k, t.record(k)), schema.EndOf(now)) <= open {
 		until = open // nothing that he can have hidden lies in open time
 	}
 	lapsed := n.Kind.IsChange() && t.spanFor(k, &n, now).End <= t.season.Before
 	for i := range n.Answers {
-		if a := &n.Answers[i]; rev.barsGiven(a.To, name) != CauseNone {
-			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.barsGiven(a.To, name)
+		if a := &n.Answers[i]; rev.BarsGiven(a.To, name) != schema.CauseNone {
+			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.BarsGiven(a.To, name)
 		}
 	}
-	if why == CauseNone {
+	if why == schema.CauseNone {
 		return // another answer has replaced his
 	}
-	if n.Kind == Unchanged || lapsed {
-		n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
+	if n.Kind == schema.Unchanged || lapsed {
+		n.Kind, n.Cause, n.By = schema.KindOf(status, n.Was(now), now, true), why, ""
 	}
 	t.post(k, &n)
 }

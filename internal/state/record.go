@@ -1,5 +1,7 @@
 package state
 
+import "emberline/internal/schema"
+
 // A record is all that the state knows of one id.
 // Its fields are in groups of at most four, since the compiler keeps only such structs in registers.
 type record struct {
@@ -10,9 +12,9 @@ type record struct {
 }
 
 type standing struct {
-	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
-	start   Minute // of that slot, whose end is in the calendar; a dead record has its reach here
-	status  Status
+	version uint32        // 1 + the key of the last write that changed the booking, or 0 if none has
+	start   schema.Minute // of that slot, whose end is in the calendar; a dead record has its reach here
+	status  schema.Status
 	answered
 }
 
@@ -40,10 +42,10 @@ const (
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 
 // hasRow reports whether the id is a booking's, or that of a book which was rejected.
-func (r record) hasRow() bool { return r.status != 0 && r.status != statusUnfilled }
+func (r record) hasRow() bool { return r.status != 0 && r.status != schema.StatusUnfilled }
 
 // isBooking reports whether the id is a booking's, which may have ended.
-func (r record) isBooking() bool { return r.status != 0 && r.status <= StatusDiverted }
+func (r record) isBooking() bool { return r.status != 0 && r.status <= schema.StatusDiverted }
 
 // isDead reports whether the write holds nothing. Only the amend of a lost book changes that.
 func (r record) isDead() bool { return r.bits&(known|active) == known }
@@ -52,7 +54,7 @@ func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
 
 // A slotRef is enough to find a slot in the calendars.
 type slotRef struct {
-	start    Minute
+	start    schema.Minute
 	resource resourceNumber
 	choice   uint8
 }

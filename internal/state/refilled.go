@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"emberline/internal/schema"
 )
 
 // A crew that has lost a booking, and has another for the same request, has one piece of news. So a list may join the
@@ -12,8 +14,8 @@ import (
 // A listed is a change with what places it in a list.
 type listed struct {
 	finding
-	kind ChangeKind
-	span Window
+	kind schema.ChangeKind
+	span schema.Window
 }
 
 // workPerJoin is what it takes to find a booking's number, or the booking that has one. Both may be on the shelf.
@@ -29,19 +31,19 @@ type joiner struct {
 // holdsBack reports whether it has taken the change.
 func (j *joiner) holdsBack(c listed) bool {
 	v := j.v
-	if c.kind != Lost && c.kind != Diverted && c.kind != Moved && c.kind != Amended && c.kind != Gained {
+	if c.kind != schema.Lost && c.kind != schema.Diverted && c.kind != schema.Moved && c.kind != schema.Amended && c.kind != schema.Gained {
 		return false
 	}
 	owner, r := v.names.owners.name(c.owner), v.rows.record(c.key)
 	if v.spend(workPerJoin); !r.hasRow() || v.names.owners.name(r.owner) != owner {
 		return false
 	}
-	request := Row{Labels: v.names.owners.labels(r.owner)}
+	request := schema.Row{Labels: v.names.owners.labels(r.owner)}
 	switch {
-	case c.kind == Gained && v.rows.extra(requests, c.key) != "":
+	case c.kind == schema.Gained && v.rows.extra(requests, c.key) != "":
 		j.gains[c.key] = c
 		return true
-	case r.status != StatusActive:
+	case r.status != schema.StatusActive:
 		request.Request = v.numberOf(c.key)
 	case v.rows.extra(lostParts, c.key) != "":
 		request.Request = v.openPart(v.names.ids.id(c.key))
@@ -69,7 +71,7 @@ func (j *joiner) release(yield func(listed) bool) {
 			delete(j.gains, filler)
 		}
 		first := losses[0]
-		first.kind, first.refill = Refilled, &refill{by: filler}
+		first.kind, first.refill = schema.Refilled, &refill{by: filler}
 		first.span = first.span.Spanning(spanOf(v.slotsOf(filler, v.rows.record(filler))))
 		for _, other := range losses[1:] {
 			first.refill.joined, first.span = append(first.refill.joined, other.finding), first.span.Spanning(other.span)
@@ -87,7 +89,7 @@ func (j *joiner) release(yield func(listed) bool) {
 
 // lossOrder puts last a book that came too late for its request, since that says least about what was lost.
 func (v *view) lossOrder(c listed) int {
-	if v.notice(c.key, v.names.owners.name(c.owner)).Cause == CauseFilled {
+	if v.notice(c.key, v.names.owners.name(c.owner)).Cause == schema.CauseFilled {
 		return 1
 	}
 	return 0

@@ -10,17 +10,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // The register has what an agency says of its own work: its incidents and its duty limits. These rows are few and seldom
 // change, so a change copies a whole list, and counts as a change to everything in a Footprint. No read of them is noted.
-
-// The effects on the register and on a resource's attributes. Each uses Of for the name of its row, and Note for the row.
-const (
-	PutIncident   EffectKind = 41 + iota // an empty row removes the incident
-	PutLimit                             // likewise
-	PutAttributes                        // see attributes.go
-)
 
 // Limits on the register.
 const (
@@ -32,7 +27,7 @@ const (
 // An Incident is a fire that has been registered. A booking is for it if its label has the same IncidentKey.
 type Incident struct {
 	Name     string
-	At       Point
+	At       geo.Point
 	Priority uint8 // 1 is the highest, and 0 is none
 	Entered
 }
@@ -41,7 +36,7 @@ type Incident struct {
 type Limit struct {
 	ID        string
 	Kind, Tag string
-	Most, Per Minute
+	Most, Per schema.Minute
 	Entered
 
 	selects string // the fold.Key of the kind or the tag
@@ -71,11 +66,11 @@ type register struct {
 }
 
 // Row returns all of the incident but its name.
-func (i *Incident) Row() string { return string(append(AppendPoint(nil, i.At), i.Priority)) }
+func (i *Incident) Row() string { return string(append(schema.AppendPoint(nil, i.At), i.Priority)) }
 
 // ReadIncident is the inverse of Incident.Row. It returns nil for anything else.
 func ReadIncident(name, row string) *Incident {
-	in := ReadRow(row)
+	in := schema.ReadRow(row)
 	if i := (Incident{Name: name, At: in.Point(), Priority: in.Byte()}); in.Done() {
 		return &i
 	}
@@ -84,13 +79,13 @@ func ReadIncident(name, row string) *Incident {
 
 // Row returns all of the limit but its id.
 func (l *Limit) Row() string {
-	return string(binary.AppendUvarint(binary.AppendUvarint(AppendText(AppendText(nil, l.Kind), l.Tag), uint64(l.Most)), uint64(l.Per)))
+	return string(binary.AppendUvarint(binary.AppendUvarint(schema.AppendText(schema.AppendText(nil, l.Kind), l.Tag), uint64(l.Most)), uint64(l.Per)))
 }
 
 // ReadLimit is the inverse of Limit.Row. It returns nil for anything else.
 func ReadLimit(id, row string) *Limit {
-	in := ReadRow(row)
-	if l := (Limit{ID: id, Kind: in.Text(), Tag: in.Text(), Most: Minute(in.Uint32()), Per: Minute(in.Uint32())}); in.Done() {
+	in := schema.ReadRow(row)
+	if l := (Limit{ID: id, Kind: in.Text(), Tag: in.Text(), Most: schema.Minute(in.Uint32()), Per: schema.Minute(in.Uint32())}); in.Done() {
 		return &l
 	}
 	return nil
@@ -133,16 +128,16 @@ func (v *view) Limits() []*Limit { return v.register.limits }
 var errEntry = errors.New("state: malformed incident, limit or attributes")
 
 // checkEntry is view.check for the effects of this file.
-func (v *view) checkEntry(e *Effect) error {
+func (v *view) checkEntry(e *schema.Effect) error {
 	sound := e.Note == ""
 	switch e.Kind {
-	case PutIncident:
+	case schema.PutIncident:
 		sound = sound || ReadIncident(e.Of, e.Note) != nil
-	case PutLimit:
+	case schema.PutLimit:
 		sound = sound || ReadLimit(e.Of, e.Note) != nil
-	case PutAttributes:
+	case schema.PutAttributes:
 		_, known := v.fleet.numbers.find(e.Of)
-		sound = known && Attributes(e.Note).IsSound()
+		sound = known && schema.Attributes(e.Note).IsSound()
 	}
 	if !sound {
 		return errEntry
@@ -151,39 +146,39 @@ func (v *view) checkEntry(e *Effect) error {
 }
 
 // putEntry carries out one of them, for the write with an id.
-func (v *view) putEntry(e *Effect, id string) {
+func (v *view) putEntry(e *schema.Effect, id string) {
 	name, row := strings.Clone(e.Of), strings.Clone(e.Note)
-	entered := Entered{key: e.entryKey(), sum: entrySum(e.Kind, name, row)}
+	entered := Entered{key: entryKey(e), sum: entrySum(e.Kind, name, row)}
 	if _, overlaid := v.rows.(*Overlay); overlaid { // even ahead of the log, since a missing commit may have removed it
 		entered.Tentative, entered.version = true, strings.Clone(id)
 	}
 	switch e.Kind {
-	case PutIncident:
+	case schema.PutIncident:
 		enter(v, &v.register.incidents, entered, ReadIncident(name, row))
-	case PutLimit:
+	case schema.PutLimit:
 		l := ReadLimit(name, row)
 		if l != nil {
 			l.selects = fold.Key(cmp.Or(l.Kind, l.Tag))
 		}
 		enter(v, &v.register.limits, entered, l)
-	case PutAttributes:
-		v.putAttributes(name, Attributes(row), entered)
+	case schema.PutAttributes:
+		v.putAttributes(name, schema.Attributes(row), entered)
 	}
 }
 
-func (e *Effect) entryKey() string {
-	if e.Kind == PutIncident {
+func entryKey(e *schema.Effect) string {
+	if e.Kind == schema.PutIncident {
 		return strings.Clone(IncidentKey(e.Of))
 	}
 	return strings.Clone(e.Of)
 }
 
 // entrySum is a row's part of the state's sum.
-func entrySum(kind EffectKind, name, row string) uint64 {
+func entrySum(kind schema.EffectKind, name, row string) uint64 {
 	if row == "" {
 		return 0
 	}
-	return xxhash.Sum64(append(AppendText([]byte{byte(kind)}, name), row...))
+	return xxhash.Sum64(append(schema.AppendText([]byte{byte(kind)}, name), row...))
 }
 
 // enter replaces the row with a key, or removes it if the new one is nil.
@@ -204,12 +199,12 @@ func enter[T registerRow](v *view, list *[]T, entered Entered, row T) {
 }
 
 // entryIsOvertaken is Overlay.isOvertaken for the effects of this file.
-func (o *Overlay) entryIsOvertaken(c *change, e *Effect, own record) bool {
-	if _, i := findEntry(o.register.incidents, e.entryKey()); e.Kind == PutIncident && i != nil {
+func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own record) bool {
+	if _, i := findEntry(o.register.incidents, entryKey(e)); e.Kind == schema.PutIncident && i != nil {
 		return o.follows(i.version, c)
-	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == PutLimit && l != nil {
+	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == schema.PutLimit && l != nil {
 		return o.follows(l.version, c)
-	} else if n, ok := o.fleet.numbers.find(e.Of); e.Kind == PutAttributes && ok {
+	} else if n, ok := o.fleet.numbers.find(e.Of); e.Kind == schema.PutAttributes && ok {
 		return o.fleet.members[n].described != nil && o.follows(o.fleet.members[n].described.version, c)
 	}
 	return own.tookEffect()
@@ -217,18 +212,18 @@ func (o *Overlay) entryIsOvertaken(c *change, e *Effect, own record) bool {
 
 // entryRows returns an effect for each row that the effects of this file have left, as a checkpoint and a base have them.
 func (t *Tables) entryRows() (rows []string) {
-	add := func(kind EffectKind, name, row string) {
-		rows = append(rows, string(AppendText([]byte{byte(kind)}, name))+row)
+	add := func(kind schema.EffectKind, name, row string) {
+		rows = append(rows, string(schema.AppendText([]byte{byte(kind)}, name))+row)
 	}
 	for _, i := range t.register.incidents {
-		add(PutIncident, i.Name, i.Row())
+		add(schema.PutIncident, i.Name, i.Row())
 	}
 	for _, l := range t.register.limits {
-		add(PutLimit, l.ID, l.Row())
+		add(schema.PutLimit, l.ID, l.Row())
 	}
 	for _, m := range t.fleet.members {
 		if m.Attributes != "" {
-			add(PutAttributes, m.ID, string(m.Attributes))
+			add(schema.PutAttributes, m.ID, string(m.Attributes))
 		}
 	}
 	return rows
@@ -236,8 +231,8 @@ func (t *Tables) entryRows() (rows []string) {
 
 // restoreEntry takes one of those back. The sum has always counted it.
 func (t *Tables) restoreEntry(row string) bool {
-	in, sum := ReadRow(row), t.sum
-	e := Effect{Kind: EffectKind(in.Byte()), Of: in.Text()}
+	in, sum := schema.ReadRow(row), t.sum
+	e := schema.Effect{Kind: schema.EffectKind(in.Byte()), Of: in.Text()}
 	if e.Note = in.Rest(); e.Note == "" || t.checkEntry(&e) != nil {
 		return false
 	}

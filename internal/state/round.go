@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
+)
 
 // A Round is some consecutive writes whose results the primary guesses at on several cores, all against the same tables.
 // It has two phases. From Begin to Close nothing changes the tables, and lanes read them (lane.go). Then the writes are
@@ -13,9 +18,9 @@ import "slices"
 type Round struct {
 	tables *Tables
 	number uint32
-	first  uint64     // the commit of the first write
-	writes []Position // in order
-	drift  Drift      // what the tables have changed since Begin
+	first  uint64            // the commit of the first write
+	writes []schema.Position // in order
+	drift  Drift             // what the tables have changed since Begin
 
 	moves  []move              // in order
 	moving [movingWords]uint64 // has a bit for the resource of each
@@ -32,18 +37,18 @@ type Round struct {
 type move struct {
 	write    int
 	resource resourceNumber
-	to       Point
+	to       geo.Point
 }
 
 const movingWords = 128
 
 // An Intent is what a round is told of a write beforehand.
 type Intent struct {
-	Position
+	schema.Position
 	ID       string
 	Supposed bool   // its chain goes on
 	Resource string // that it puts or moves, if any. This is only a hint.
-	To       Point
+	To       geo.Point
 }
 
 // A Chain tells those of one round apart. Zero is for a write that is alone, or whose guess has not held.
@@ -65,13 +70,13 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 	for i := range n {
 		w := write(i)
 		r.writes = append(r.writes, w.Position)
-		if w.Supposed || IsCounted(w.ID) { // a counter that got its key out of turn would get no page
+		if w.Supposed || schema.IsCounted(w.ID) { // a counter that got its key out of turn would get no page
 			t.names.ids.intern(w.ID)
 		}
 		if w.Resource == "" {
 			continue
 		} else if n, ok := t.fleet.numbers.find(w.Resource); ok {
-			t.settleOrder(Target{ResourceTable, w.Resource})
+			t.settleOrder(schema.Target{Table: schema.ResourceTable, ID: w.Resource})
 			r.moves = append(r.moves, move{i, n, w.To})
 			r.moving[n/64%movingWords] |= 1 << (n % 64)
 		}
@@ -94,7 +99,7 @@ func (r *Round) Close(result func(i int) (id, result string)) {
 	if f.meanings == nil {
 		f.meanings, f.last = new(meanings), new(meanings)
 	}
-	entry := func(i int) (Position, string, string) {
+	entry := func(i int) (schema.Position, string, string) {
 		id, result := result(i)
 		return r.writes[i], id, result
 	}

@@ -6,24 +6,26 @@ import (
 	"sort"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A Query asks for the resources of a kind that are in service, within reach and free.
 type Query struct {
 	Kind    string   // in any spelling, like Tags
 	Tags    []string // for Free and Search.LacksTag
-	Near    *Point
+	Near    *geo.Point
 	Around  string // if Near is nil, the resource to measure from
 	WithinM uint32
-	Window
+	schema.Window
 	Except string   // a booking whose slots count as free
 	Also   []string // more of those, which makes the search slower
 }
 
 // A Candidate is a resource that a search has found. The caller must not change it.
 type Candidate struct {
-	*Resource
-	Distance Distance
+	*schema.Resource
+	Distance geo.Distance
 	Held     bool // some hold has the resource, at some time
 }
 
@@ -42,16 +44,16 @@ type Search struct {
 type sweep struct {
 	view   *view
 	kind   string // its fold.Key
-	window Window
+	window schema.Window
 	self   key
 	except []key // self and the others, if there are others
-	centre vector
-	reach  Distance
+	centre geo.Vector
+	reach  geo.Distance
 
 	places               places
-	south, middle, north int      // the band is places[south:north], and the centre is at middle
-	reached              Distance // every nearer resource has been dealt with
-	last                 tagList  // of the last candidate
+	south, middle, north int          // the band is places[south:north], and the centre is at middle
+	reached              geo.Distance // every nearer resource has been dealt with
+	last                 tagList      // of the last candidate
 
 	probe   probe
 	indexed bool // probe is set
@@ -62,7 +64,7 @@ type sweep struct {
 
 // A neighbour is a resource within reach of a search's centre.
 type neighbour struct {
-	distance Distance
+	distance geo.Distance
 	resource resourceNumber
 	tags     tagList
 }
@@ -89,7 +91,7 @@ func (v *view) Search(q Query) *Search {
 		s.except = v.keysOf(q.Except, q.Also)
 	}
 	if q.Near != nil {
-		s.centre = q.Near.vector()
+		s.centre = q.Near.Vector()
 	} else if n, ok := v.fleet.numbers.find(q.Around); ok {
 		v.reads.place(n)
 		s.centre = v.fleet.members[n].vector
@@ -98,8 +100,8 @@ func (v *view) Search(q Query) *Search {
 	}
 	v.fleet.followMoves()
 	s.kind = fold.Key(q.Kind)
-	s.places, s.reach, s.tags = v.fleet.kinds[s.kind], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
-	s.middle = s.places.rank(place{vector: s.centre})
+	s.places, s.reach, s.tags = v.fleet.kinds[s.kind], geo.Reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
+	s.middle = s.places.rank(place{Vector: s.centre})
 	s.south, s.north = s.middle, s.middle
 	if more := len(v.names.tagLists.lists) - len(s.skipped); more > 0 {
 		s.skipped = append(s.skipped, make([]uint64, more)...)
@@ -158,7 +160,7 @@ func (s *Search) SkipAlike() { s.skipped[s.last] = s.number }
 // Breadth counts the resources of the kind, free or not, in the band of latitude that the search
 // has had to cover. It bounds the search's work, and depends on the state alone.
 func (s *Search) Breadth() int {
-	beyond := func(i int) bool { return distanceOfChord(magnitude(s.places[i].z-s.centre.z)) > s.reached }
+	beyond := func(i int) bool { return geo.DistanceOfChord(geo.Magnitude(s.places[i].Z-s.centre.Z)) > s.reached }
 	return sort.Search(s.north-s.middle, func(i int) bool { return beyond(s.middle + i) }) +
 		sort.Search(s.middle-s.south, func(i int) bool { return beyond(s.middle - 1 - i) })
 }
@@ -176,12 +178,12 @@ func (s *Search) widen() {
 	for s.north-s.south < len(s.places) {
 		southGap, northGap := uint64(math.MaxUint64), uint64(math.MaxUint64)
 		if s.south > 0 {
-			southGap = uint64(s.centre.z - s.places[s.south-1].z)
+			southGap = uint64(s.centre.Z - s.places[s.south-1].Z)
 		}
 		if s.north < len(s.places) {
-			northGap = uint64(s.places[s.north].z - s.centre.z)
+			northGap = uint64(s.places[s.north].Z - s.centre.Z)
 		}
-		floor := distanceOfChord(min(southGap, northGap))
+		floor := geo.DistanceOfChord(min(southGap, northGap))
 		if floor > s.reach || (len(s.waiting) > 0 && floor > s.waiting[0].distance) {
 			return
 		}
@@ -206,7 +208,7 @@ func (s *Search) measure(stride places) {
 			}
 		}
 		if p := &stride[i]; s.skipped[p.tags] != s.number {
-			if d := s.centre.distanceTo(p.vector); d <= s.reach {
+			if d := s.centre.DistanceTo(p.Vector); d <= s.reach {
 				s.push(neighbour{d, p.resource, p.tags})
 			}
 			s.steps += stepsPerPush

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"sync"
+
+	"emberline/internal/schema"
 )
 
 // Most writes leave nothing live: an amend, a cancel, a rejection, a booking that has been
@@ -60,7 +62,7 @@ func putBatch(s Shelf, previous uint64, records []byte) (place uint64) {
 }
 
 func getBatch(s Shelf, place uint64) (previous uint64, records string) {
-	in := ReadRow(s.Get(place))
+	in := schema.ReadRow(s.Get(place))
 	previous = in.Uint64()
 	return previous, in.Rest()
 }
@@ -80,7 +82,7 @@ const (
 
 // isShelvable reports whether the shelf can take all of an entry that is dead.
 func (e *entry) isShelvable() bool {
-	return e.has == 0 || e.status == StatusCancelled && e.has&^shelvedParts|e.apart == 0 && e.annexBytes <= shelvedBytesMax
+	return e.has == 0 || e.status == schema.StatusCancelled && e.has&^shelvedParts|e.apart == 0 && e.annexBytes <= shelvedBytesMax
 }
 
 func (s *shelved) appendAfter(b []byte, before *shelved) []byte {
@@ -91,22 +93,22 @@ func (s *shelved) appendAfter(b []byte, before *shelved) []byte {
 	if b = append(binary.AppendUvarint(b, uint64(s.version)), byte(s.status)); s.hasRow() {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.source)), uint64(s.seq))
 	}
-	if s.status == StatusCancelled {
-		b = AppendText(AppendText(b, s.orders), s.needs)
+	if s.status == schema.StatusCancelled {
+		b = schema.AppendText(schema.AppendText(b, s.orders), s.needs)
 	}
 	return b
 }
 
 // readAfter is the inverse of appendAfter. It takes the place of the record before.
-func (s *shelved) readAfter(in *RowReader) {
+func (s *shelved) readAfter(in *schema.RowReader) {
 	s.index += key(in.Uint32())
 	s.order += uint32(in.Int32())
-	s.start = Minute(in.Uint32())
-	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), Status(in.Byte())
+	s.start = schema.Minute(in.Uint32())
+	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), schema.Status(in.Byte())
 	if s.source, s.seq = 0, 0; s.hasRow() {
 		s.source, s.seq = sourceNumber(in.Uint32()), in.Uint32()
 	}
-	if s.orders, s.needs = "", ""; s.status == StatusCancelled {
+	if s.orders, s.needs = "", ""; s.status == schema.StatusCancelled {
 		s.orders, s.needs = in.Text(), in.Text()
 	}
 }
@@ -118,7 +120,7 @@ func shelvedIn(s Shelf, lastBatch uint64) iter.Seq[shelved] {
 			var records string
 			place, records = getBatch(s, place)
 			var at shelved
-			for in := ReadRow(records); in.Rest() != ""; {
+			for in := schema.ReadRow(records); in.Rest() != ""; {
 				if at.readAfter(&in); !yield(at) {
 					return
 				}
@@ -133,7 +135,7 @@ func findShelved(s Shelf, lastBatch uint64, index key) shelved {
 		var records string
 		place, records = getBatch(s, place)
 		var at shelved
-		for in := ReadRow(records); in.Rest() != "" && at.index <= index; {
+		for in := schema.ReadRow(records); in.Rest() != "" && at.index <= index; {
 			if at.readAfter(&in); at.index == index {
 				return at
 			}

@@ -9,7 +9,9 @@ import (
 	"runtime"
 	"testing"
 
+	"emberline/internal/expect"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 )
 
 // A countingShelf counts reads.
@@ -35,7 +37,7 @@ type churn struct {
 	uuidPct int
 	live    []string
 	commits uint64
-	minute  Minute
+	minute  schema.Minute
 
 	want map[string]*fate // if it is to be checked
 }
@@ -54,12 +56,12 @@ func newChurn(tb testing.TB, uuidPct int, want map[string]*fate) *churn {
 	c.busy = rand.NewZipf(c.Rand, 1.2, 8, uint64(len(c.clients)-1))
 	c.tables.SetShelving(Shelving{Shelf: c.shelf})
 	for i := range churnFleet {
-		c.commit(tb, fmt.Sprint("fleet:", i), Result{Outcome: Applied, By: "office", Effects: []Effect{put(fmt.Sprint("T-", i))}})
+		c.commit(tb, fmt.Sprint("fleet:", i), schema.Result{Outcome: schema.Applied, By: "office", Effects: []schema.Effect{put(fmt.Sprint("T-", i))}})
 	}
 	return c
 }
 
-func (c *churn) commit(tb testing.TB, id string, r Result) {
+func (c *churn) commit(tb testing.TB, id string, r schema.Result) {
 	c.commits++
 	if err := c.tables.Apply(c.commits, 1, c.commits, id, r.Encode()); err != nil {
 		tb.Fatal(err)
@@ -67,17 +69,17 @@ func (c *churn) commit(tb testing.TB, id string, r Result) {
 	if c.want == nil {
 		return
 	}
-	if r.Outcome == Conflict {
+	if r.Outcome == schema.Conflict {
 		c.want[id].Conflicts = append(c.want[id].Conflicts, c.commits)
 		return
 	}
 	c.want[id] = &fate{Known: Known{Commit: c.commits}}
 	for _, e := range r.Effects {
 		switch {
-		case e.Status == StatusRefused:
-		case e.Booking == "" && e.Kind == PutBooking:
+		case e.Status == schema.StatusRefused:
+		case e.Booking == "" && e.Kind == schema.PutBooking:
 			c.want[id].by, c.want[id].version, c.want[id].active = r.By, id, true
-		case e.Kind == PutBooking:
+		case e.Kind == schema.PutBooking:
 			c.want[e.Booking].version, c.want[e.Booking].active = id, len(e.Slots) > 0
 		}
 	}
@@ -87,7 +89,7 @@ func (c *churn) newID() (id, by string) {
 	n := c.busy.Uint64()
 	by = fmt.Sprint("crew-", n)
 	if c.IntN(100) < c.uuidPct {
-		return UUID(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.Uint64()), c.Uint64())).String(), by
+		return schema.UUID(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.Uint64()), c.Uint64())).String(), by
 	}
 	client := &c.clients[n]
 	if c.IntN(2000) == 0 {
@@ -99,10 +101,10 @@ func (c *churn) newID() (id, by string) {
 	return fmt.Sprintf("tablet-%d-%d:%d", n, client.life, client.counter), by
 }
 
-func (c *churn) slots() []Slot {
+func (c *churn) slots() []schema.Slot {
 	const start = 30_000_000
 	c.minute++ // no two windows of a resource overlap, as each has a minute of its own
-	return []Slot{{Resource: fmt.Sprint("T-", c.IntN(churnFleet)), Window: Window{start + c.minute, start + c.minute + 1}}}
+	return []schema.Slot{{Resource: fmt.Sprint("T-", c.IntN(churnFleet)), Window: schema.Window{Start: start + c.minute, End: start + c.minute + 1}}}
 }
 
 // run commits writes, in the course of which so many more bookings become live.
@@ -110,19 +112,19 @@ func (c *churn) run(tb testing.TB, writes, live int) {
 	before := len(c.live)
 	for i := range writes {
 		id, by := c.newID()
-		r, roll := Result{Outcome: Applied, By: by}, c.IntN(100)
+		r, roll := schema.Result{Outcome: schema.Applied, By: by}, c.IntN(100)
 		switch {
 		case len(c.live) <= before+i*live/writes:
-			r.Outcome, r.Effects, c.live = Booked, []Effect{book(c.slots()...)}, append(c.live, id)
+			r.Outcome, r.Effects, c.live = schema.Booked, []schema.Effect{book(c.slots()...)}, append(c.live, id)
 		case roll < 25:
-			r.Outcome, r.Cause, r.Effects = Rejected, CauseHeld, []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true, Known: true}}
+			r.Outcome, r.Cause, r.Effects = schema.Rejected, schema.CauseHeld, []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusRefused, Changed: true, Known: true}}
 		default:
 			last := len(c.live) - 1
-			n := last - c.IntN(oneOf(c.Rand, len(c.live), min(len(c.live), 1000)))
+			n := last - c.IntN(expect.OneOf(c.Rand, len(c.live), min(len(c.live), 1000)))
 			if r.By = c.tables.Standing(c.live[n]).Owner; roll < 55 {
-				r.Outcome, r.Effects = Booked, []Effect{edit(c.live[n], c.slots()...)}
+				r.Outcome, r.Effects = schema.Booked, []schema.Effect{edit(c.live[n], c.slots()...)}
 			} else {
-				r.Effects, c.live[n], c.live = []Effect{edit(c.live[n])}, c.live[last], c.live[:last]
+				r.Effects, c.live[n], c.live = []schema.Effect{edit(c.live[n])}, c.live[last], c.live[:last]
 			}
 		}
 		c.commit(tb, id, r)
@@ -167,17 +169,17 @@ func TestShelvedIDsKeepTheirAnswers(t *testing.T) {
 		earlier.want[id] = new(*f)
 	}
 	for i := 0; i < churnFleet; i += 7 { // these are on the shelf by now
-		c.commit(t, fmt.Sprint("fleet:", i), Result{Outcome: Conflict})
+		c.commit(t, fmt.Sprint("fleet:", i), schema.Result{Outcome: schema.Conflict})
 	}
 	c.run(t, 100_000, 0)
 	c.check(t, c.tables)
 	earlier.check(t, earlier.tables)
 
 	var file bytes.Buffer
-	equal(t, "error", c.tables.WriteCheckpoint(&file), nil)
+	expect.Equal(t, "error", c.tables.WriteCheckpoint(&file), nil)
 	var err error
 	c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, Shelving{})
-	equal(t, "error", err, nil)
+	expect.Equal(t, "error", err, nil)
 	c.run(t, 50_000, 0)
 	c.check(t, c.tables)
 }
@@ -190,7 +192,7 @@ func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
 		c.tables.Standing(id)
 	}
 	for i := range churnFleet {
-		c.tables.Claims(fmt.Sprint("T-", i), Window{0, MinuteMax}, writes)
+		c.tables.Claims(fmt.Sprint("T-", i), schema.Window{Start: 0, End: schema.MinuteMax}, writes)
 	}
 	// Two UUIDs may have the same hash.
 	if len(c.shelf.items) == 0 || c.shelf.reads > 10 {

@@ -3,35 +3,15 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
-
-// Credentials are what a revocation can name of an author, besides its name.
-type Credentials struct {
-	Token  Credential
-	Issued uint32
-	Via    Credential
-}
-
-// Credentials returns those of a.
-func (a *Author) Credentials() Credentials { return Credentials{a.Token, a.Issued, a.Via} }
-
-func (c Credentials) of(name string) *Author {
-	return &Author{Name: name, Token: c.Token, Issued: c.Issued, Via: c.Via}
-}
-
-func appendCredentials(b []byte, c Credentials) []byte { return AppendAuthor(b, c.of("")) }
-
-func (in *RowReader) credentials() Credentials {
-	var a Author
-	in.Author(&a)
-	in.Require(a.Name == "" && a.Rights == 0)
-	return a.Credentials()
-}
 
 // A source says where an answer was given and to whom. Millions of answers have a few thousand sources.
 type source struct {
 	stream uint64
-	Credentials
+	schema.Credentials
 }
 
 // A sourceNumber stands for a source. Zero stands for the zero source, which is that of no stream.
@@ -54,8 +34,18 @@ func (t *sourceTable) clone() *sourceTable {
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	row := frozen(appendSource(make([]byte, 0, 48), s.stream, &s.Credentials))
+	row := mem.Frozen(appendSource(make([]byte, 0, 48), s.stream, &s.Credentials))
 	return t.internRow(&s, row, hashText(row))
+}
+
+// Number implements schema.Sources.
+func (t *sourceTable) Number(stream uint64, to schema.Credentials) uint32 {
+	return uint32(t.intern(source{stream, to}))
+}
+
+// Source implements schema.Sources.
+func (t *sourceTable) Source(n uint32) (stream uint64, to schema.Credentials) {
+	return t.list[n].stream, t.list[n].Credentials
 }
 
 func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumber {
@@ -66,9 +56,9 @@ func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumb
 	return n
 }
 
-func appendSource(b []byte, stream uint64, s *Credentials) []byte {
-	if b = binary.LittleEndian.AppendUint64(b, stream); *s != (Credentials{}) {
-		for _, id := range [...]*KeyID{&s.Token.ID, &s.Token.Issuer, &s.Via.ID, &s.Via.Issuer} {
+func appendSource(b []byte, stream uint64, s *schema.Credentials) []byte {
+	if b = binary.LittleEndian.AppendUint64(b, stream); *s != (schema.Credentials{}) {
+		for _, id := range [...]*schema.KeyID{&s.Token.ID, &s.Token.Issuer, &s.Via.ID, &s.Via.Issuer} {
 			b = binary.LittleEndian.AppendUint64(b, binary.LittleEndian.Uint64(id[:]))
 		}
 		b = binary.LittleEndian.AppendUint32(b, s.Issued)
@@ -80,9 +70,9 @@ func (t *tape) sources(table *sourceTable) {
 	all := table.list
 	list(t, &all, func(s *source) {
 		t.long(&s.stream)
-		in := ReadRow(string(appendCredentials(nil, s.Credentials)))
-		if t.text(&in.row); t.loading {
-			table.intern(source{s.stream, in.credentials()})
+		row := string(schema.AppendCredentials(nil, s.Credentials))
+		if t.text(&row); t.loading {
+			table.intern(source{s.stream, new(schema.ReadRow(row)).Credentials()})
 		}
 	})
 }

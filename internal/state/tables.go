@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/release"
+	"emberline/internal/schema"
 )
 
 // Tables are the state after some committed writes.
@@ -35,7 +36,7 @@ type Tables struct {
 }
 
 type gap struct {
-	Window
+	schema.Window
 	resource resourceNumber
 	at       int // see calendar.gapFor
 }
@@ -90,7 +91,7 @@ func (t *Tables) Detach() *Tables {
 }
 
 // applyText reads a result from its text, and carries it out. Unlike a follower it can read any result, and says what is wrong with one.
-func (t *Tables) applyText(commit uint64, at Position, id, result string) error {
+func (t *Tables) applyText(commit uint64, at schema.Position, id, result string) error {
 	c, both := &t.change, id+" "+result // a copy, since the caller's texts may not last
 	id, result = both[:len(id)], both[len(id)+1:]
 	if err := t.read(c, id, result); err != nil {
@@ -133,11 +134,11 @@ func (t *Tables) applyOne(c *change) error {
 	err := t.apply(c, record{order: uint32(c.commit), bits: known})
 	switch t.ledger.close(); {
 	case err != nil:
-	case c.Outcome < Duplicate:
+	case c.Outcome < schema.Duplicate:
 		c.clientNoted = c.clientNoted || t.clients.note(c.id, c.By, c.Cause)
-	case c.isForeign():
-		t.turnedAway.note(c.id, c.turnedAwayAs(), c.commit)
-	case c.Outcome == Conflict:
+	case c.IsForeign():
+		t.turnedAway.note(c.id, turnedAwayAs(&c.Result), c.commit)
+	case c.Outcome == schema.Conflict:
 		t.ledger.addConflict(c.key, c.commit)
 	}
 	return err
@@ -145,7 +146,7 @@ func (t *Tables) applyOne(c *change) error {
 
 func (c *change) laterMayFail() bool {
 	for i := 1; i < len(c.Effects); i++ {
-		if e := &c.Effects[i]; !e.Kind.OnNotices() && !e.describes(&c.Effects[0]) {
+		if e := &c.Effects[i]; !e.Kind.OnNotices() && !describes(e, &c.Effects[0]) {
 			return true
 		}
 	}
@@ -153,7 +154,7 @@ func (c *change) laterMayFail() bool {
 }
 
 // Revocations returns a fork of what the committed writes have revoked.
-func (t *Tables) Revocations() Revocations { return t.revoked.Fork() }
+func (t *Tables) Revocations() schema.Revocations { return t.revoked.Fork() }
 
 // Passed implements Reader.
 func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
@@ -184,7 +185,7 @@ func (t *Tables) grantAt(s slotRef) grant {
 	return grant{h.Window, s.resource, s.choice}
 }
 
-func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
+func (t *Tables) claimant(n resourceNumber, w schema.Window, self key) key {
 	c := &t.calendars[n]
 	if t.gap = (gap{w, n, c.gapFor(w)}); t.gap.at >= 0 {
 		return noKey
@@ -192,7 +193,7 @@ func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
 	return c.claimant(w, self)
 }
 
-func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim {
+func (t *Tables) appendClaims(claims []claim, n resourceNumber, w schema.Window, limit int) []claim {
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
@@ -234,7 +235,7 @@ func (t *Tables) putMember(m *member) {
 
 func (t *Tables) onUndo(func()) {}
 
-func (t *Tables) addRevocation(r Revoked) {
+func (t *Tables) addRevocation(r schema.Revoked) {
 	t.revoked.Add(r)
 	t.ledger.close()
 	t.doubtRevoked(&r.Revocation)

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/schema"
+)
 
 // When the fleet is nearly full, a search passes thousands of resources that are taken, and a
 // look at each calendar would cost it most of a millisecond. So searches remember what they have
@@ -28,9 +32,9 @@ const (
 type tileID struct{ cell, number uint64 }
 
 // window returns the time that the tile covers.
-func (id tileID) window() Window {
+func (id tileID) window() schema.Window {
 	size := id.cell * tileCells
-	return Window{Minute(id.number * size), Minute((id.number + 1) * size)}
+	return schema.Window{Start: schema.Minute(id.number * size), End: schema.Minute((id.number + 1) * size)}
 }
 
 // cells returns the bits of those cells, from and up to the given ones, that are in the tile.
@@ -43,7 +47,7 @@ func (id tileID) cells(from, to uint64) uint64 {
 }
 
 // touched returns the bits of the cells that overlap w.
-func (id tileID) touched(w Window) uint64 {
+func (id tileID) touched(w schema.Window) uint64 {
 	return id.cells(uint64(w.Start)/id.cell, (uint64(w.End)+id.cell-1)/id.cell)
 }
 
@@ -71,8 +75,8 @@ type probe [2]struct {
 
 // probe finds the first two tiles of w. If they are needed it makes them. Otherwise it reports
 // false unless they already tell of much of the fleet.
-func (x *takenIndex) probe(p *probe, w Window, resources int, needed bool) bool {
-	if len(x.order) == 0 && !needed || w.Start >= w.End || w.End > MinuteMax {
+func (x *takenIndex) probe(p *probe, w schema.Window, resources int, needed bool) bool {
+	if len(x.order) == 0 && !needed || w.Start >= w.End || w.End > schema.MinuteMax {
 		return false
 	}
 	var cell, from, to uint64
@@ -130,10 +134,10 @@ func (p *probe) countTaken(ps places) int {
 
 // learn notes the claims of a resource that a search has found taken during w, but for those of
 // self. The first time it copies all that the tiles cover, since the calendar is in the cache.
-func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w Window, self key) {
+func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, self key) {
 	limit := relearnedClaimsMax
 	if p[0].words[n]|p[1].words[n] == 0 {
-		w, limit = Window{p[0].id.window().Start, p[1].id.window().End}, learnedClaimsMax
+		w, limit = schema.Window{Start: p[0].id.window().Start, End: p[1].id.window().End}, learnedClaimsMax
 	}
 	x.claims = r.appendClaims(x.claims[:0], n, w, limit)
 	p[0].learned++

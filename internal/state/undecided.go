@@ -1,31 +1,33 @@
 package state
 
+import "emberline/internal/schema"
+
 // A view can lack what decides how a booking stands. Either a result ahead of the log has taken a slot from it, and only a
 // missing commit or a new replay says what it has instead, or a waiting write about it turns on something that an archive has
 // taken from this replica. The view then notes the booking as undecided, and readers are given no guess.
 
 // leaveUndecided adds to the step at hand that the view can't tell how k stands. The cause is CauseCatchingUp or CauseForgotten.
-func (o *Overlay) leaveUndecided(k key, cause Cause) {
-	if cause == CauseCatchingUp || o.undecided[k] == CauseNone {
+func (o *Overlay) leaveUndecided(k key, cause schema.Cause) {
+	if cause == schema.CauseCatchingUp || o.undecided[k] == schema.CauseNone {
 		setUndoably(o, &o.undecided, k, cause)
 	}
 }
 
 // noteStated is for a booking that is now shown just as a commit has left it.
 func (o *Overlay) noteStated(k key) {
-	if o.undecided[k] == CauseCatchingUp {
-		setUndoably(o, &o.undecided, k, CauseNone)
+	if o.undecided[k] == schema.CauseCatchingUp {
+		setUndoably(o, &o.undecided, k, schema.CauseNone)
 	}
 }
 
 // noteForgotten is for a tentative result. If that turns on what the replica has forgotten, so do its notices.
 func (o *Overlay) noteForgotten(c *change) {
-	if c.Cause != CauseForgotten && (c.Cause != CauseArchived || o.Forgot(c.id) == No) {
+	if c.Cause != schema.CauseForgotten && (c.Cause != schema.CauseArchived || o.Forgot(c.id) == No) {
 		return
 	}
 	for i := range c.Effects {
-		if e := &c.Effects[i]; e.Kind == PutNotice {
-			o.leaveUndecided(o.keyIn(c, e.Notice.Booking), CauseForgotten)
+		if e := &c.Effects[i]; e.Kind == schema.PutNotice {
+			o.leaveUndecided(o.keyIn(c, e.Notice.Booking), schema.CauseForgotten)
 		}
 	}
 }
@@ -53,21 +55,21 @@ func (o *Overlay) noteDisplaced(k key) {
 func (o *Overlay) DisplacedSteps() []int { return o.displaced }
 
 // listedKind returns the kind under which a notice is listed. To leave out one that the view can't describe could hide a loss.
-func (v *view) listedKind(c finding, kind ChangeKind, cause Cause) ChangeKind {
-	if (kind != Lost || c.tentative) && v.cannotDescribe(c) { // a final loss needs no row, since its notice says all
-		return Archived
+func (v *view) listedKind(c finding, kind schema.ChangeKind, cause schema.Cause) schema.ChangeKind {
+	if (kind != schema.Lost || c.tentative) && v.cannotDescribe(c) { // a final loss needs no row, since its notice says all
+		return schema.Archived
 	} else if !c.tentative {
 		return kind
 	}
 	status, now := v.standingFor(c.key, v.names.owners.name(c.owner))
-	lacks, mayStand := v.undecided[c.key], status == StatusActive || !v.rows.record(c.key).hasRow()
+	lacks, mayStand := v.undecided[c.key], status == schema.StatusActive || !v.rows.record(c.key).hasRow()
 	// The row and the notice may be of different steps.
-	belied, unfounded := kind.holdsNothing() && status == StatusActive && len(now) > 0, !kind.holdsNothing() && len(now) == 0
+	belied, unfounded := kind.HoldsNothing() && status == schema.StatusActive && len(now) > 0, !kind.HoldsNothing() && len(now) == 0
 	switch {
-	case lacks == CauseForgotten, belied && v.Base() != 0:
-		return Archived
-	case belied, unfounded, mayStand && (lacks == CauseCatchingUp || cause == CauseCatchingUp):
-		return Pending
+	case lacks == schema.CauseForgotten, belied && v.Base() != 0:
+		return schema.Archived
+	case belied, unfounded, mayStand && (lacks == schema.CauseCatchingUp || cause == schema.CauseCatchingUp):
+		return schema.Pending
 	}
 	return kind
 }

@@ -8,21 +8,22 @@ import (
 	"strings"
 
 	"emberline/internal/fold"
+	"emberline/internal/schema"
 )
 
 // An Unfilled is a request that no active booking fills. If several owners need a unit under one number,
 // it is described by the row that comes first in the list.
 type Unfilled struct {
 	Request string
-	Labels
-	Want      // its Booking is that book
-	Tentative bool
-	Priority  uint8 // of its incident
+	schema.Labels
+	schema.Want // its Booking is that book
+	Tentative   bool
+	Priority    uint8 // of its incident
 }
 
 // An UnfilledFilter selects requests. What is empty matches any.
 type UnfilledFilter struct {
-	Labels
+	schema.Labels
 	Kind string // of the first choice of any need
 }
 
@@ -32,7 +33,7 @@ type unfilledSearch struct {
 	UnfilledFilter // with keys in place of its names
 	tables         *Tables
 	index          *wantIndex
-	now            Minute
+	now            schema.Minute
 	kinds          kindSet
 	owners         []int8 // by owner: 1 if the filter selects it, -1 if not, and 0 if that is yet to be seen
 
@@ -42,7 +43,7 @@ type unfilledSearch struct {
 
 // An openRow is the row of a request that needs time which is still to come, with the keys of its book and its labels.
 type openRow struct {
-	RequestRow
+	schema.RequestRow
 	book   key
 	labels owner
 }
@@ -51,7 +52,7 @@ type openRow struct {
 const workPerWant = 60
 
 // Unfilled implements Reader.
-func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
+func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
 	s := v.searchUnfilled(f, now)
 	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
 	var listed Cursor                  // the place of the last want on the page
@@ -65,7 +66,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 			first = s.describing(w.item.request)
 			described[w.item.request] = first
 		}
-		if first == nil || first.book != w.item.book || first.rank() != w.item.rank {
+		if first == nil || first.book != w.item.book || wantRank(&first.RequestRow.Want) != w.item.rank {
 			continue
 		}
 		described[w.item.request] = nil
@@ -143,7 +144,7 @@ func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 	}
 }
 
-func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
+func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSearch {
 	f.Crew, f.Incident = labelKey(f.Crew), labelKey(f.Incident)
 	f.Kind, now = fold.Key(f.Kind), max(now, v.season.Before)
 	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}}
@@ -157,7 +158,7 @@ func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
 	if s.index = s.tables.wantIndex(now, len(s.tables.wants.batches)); f.Kind != "" && s.index.knowsKinds(v.fleet) {
 		s.kinds = s.index.kindSet(f.Kind)
 	}
-	if f.Labels != (Labels{}) {
+	if f.Labels != (schema.Labels{}) {
 		s.owners = make([]int8, v.names.owners.names.len()+1)
 	}
 	for row := range wantRows(string(s.tables.wants.open)) {
@@ -174,7 +175,7 @@ func (s *unfilledSearch) addLoose(w *looseWant) {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
 	if request := w.request; w.kinds == 0 {
-		w.wantSummary = s.summarize(s.index, &w.wantRow, new(Want))
+		w.wantSummary = s.summarize(s.index, &w.wantRow, new(schema.Want))
 		w.request = cmp.Or(request, w.request)
 		w.kinds, w.sibling = math.MaxUint32, noKey // the summary outlasts this index and this fleet
 	}
@@ -264,7 +265,7 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 	if w.sibling == noKey {
 		return false
 	}
-	row := Row{Labels: s.names.owners.labels(w.owner)}
+	row := schema.Row{Labels: s.names.owners.labels(w.owner)}
 	if s.serves(w.sibling, row.Incident) {
 		return true
 	} else if !s.names.numbered {
@@ -306,21 +307,21 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		}
 	}
 	slices.SortFunc(open, func(a, b openRow) int {
-		return cmp.Or(cmp.Compare(a.rank(), b.rank()), strings.Compare(a.Booking, b.Booking))
+		return cmp.Or(cmp.Compare(wantRank(&a.RequestRow.Want), wantRank(&b.RequestRow.Want)), strings.Compare(a.Booking, b.Booking))
 	})
 	return open
 }
 
 // describing returns the first of those that the filter selects, or nil.
 func (s *unfilledSearch) describing(request uint64) *openRow {
-	ofKind := func(slot Slot) bool {
+	ofKind := func(slot schema.Slot) bool {
 		kind, _ := s.kindAsked(slot)
 		s.spend(1 + fold.Work(slot.Resource))
 		return kind == s.Kind
 	}
 	for _, q := range s.open(request) {
 		// A book that has been revived has its unit, whatever its labels are by now.
-		if s.selects(q.labels) && s.rows.record(q.book).status != StatusActive && (s.Kind == "" || slices.ContainsFunc(q.Asked, ofKind)) {
+		if s.selects(q.labels) && s.rows.record(q.book).status != schema.StatusActive && (s.Kind == "" || slices.ContainsFunc(q.Asked, ofKind)) {
 			return &q
 		}
 	}
@@ -329,8 +330,8 @@ func (s *unfilledSearch) describing(request uint64) *openRow {
 
 func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
 	number := strings.Clone(s.numberOf(q.book))
-	rival, filled := s.rival(&Row{Labels: q.Labels, Request: number}, true)
-	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.setter != "" || rival != noKey}
+	rival, filled := s.rival(&schema.Row{Labels: q.Labels, Request: number}, true)
+	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.Setter != "" || rival != noKey}
 	if i := s.view.Incident(q.Labels.Incident); i != nil {
 		u.Priority = i.Priority
 	}
@@ -347,7 +348,7 @@ func (t *Tables) openWants() (rows []wantRow) {
 	for _, request := range slices.Compact(requests) {
 		for _, q := range s.open(request) {
 			q.Booking = ""
-			rows = append(rows, wantRow{q.book, q.labels, string(q.Want.append(nil))})
+			rows = append(rows, wantRow{q.book, q.labels, string(q.Want.Append(nil))})
 		}
 	}
 	return rows

@@ -1,9 +1,12 @@
 package state
 
-import "emberline/internal/fold"
+import (
+	"emberline/internal/fold"
+	"emberline/internal/schema"
+)
 
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
-func (v *view) Units(incident, kind string, w Window, limit int) (units, looked int) {
+func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, looked int) {
 	v.reads.all()
 	incident, kind = labelKey(incident), fold.Key(kind)
 	matches := map[owner]bool{}

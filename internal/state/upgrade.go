@@ -2,108 +2,79 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"slices"
+
+	"emberline/internal/schema"
 )
 
 // Results of rules levels 1 and 2 are signed, and so stay in the log as they are. They give differences and not
 // rows. This file reads them, and turns each into the result that says the same of the state that it is applied to.
 
-// The effects that only those results have.
-const (
-	// MakeBooking makes the write's id a booking that its author owns. It uses Slots, Crew, Incident and Note.
-	MakeBooking EffectKind = 0
-	// SetSlots replaces the slots of an active booking. It uses Booking and Slots.
-	SetSlots EffectKind = 1
-	// AddFence says that the author's writes up to some positions were made before this one. It uses Fence.
-	AddFence EffectKind = 5
-
-	// These have their row in Note.
-	putOldNotices EffectKind = 16
-	dropOldNotice EffectKind = 17
-	tellOwner     EffectKind = 18
-	narrowFence   EffectKind = 19
-	recall        EffectKind = 20
-)
-
-// IsInNote reports whether an effect of this kind is old, and has nothing but Note.
-func (k EffectKind) IsInNote() bool { return putOldNotices <= k && k <= recall }
-
-// A Fence guards a row against one author's writes up to some positions.
-type Fence struct {
-	Target Target
-	UpTo   []Position
-}
-
-// PositionsMax is the most positions of a fence.
-const PositionsMax = 64
-
 // upgrade replaces the effects of an old result. Its first effect keeps its booking and its slots.
 func (v *view) upgrade(c *change) error {
 	for i := range len(c.Effects) {
 		switch e := &c.Effects[i]; e.Kind {
-		case recall:
+		case schema.Recall:
 			v.recall(e.Note)
-		case MakeBooking:
-			e.Kind, e.Status, e.Changed, e.Known = PutBooking, StatusActive, true, true
-		case SetSlots, CancelBooking:
+		case schema.MakeBooking:
+			e.Kind, e.Status, e.Changed, e.Known = schema.PutBooking, schema.StatusActive, true, true
+		case schema.SetSlots, schema.CancelBooking:
 			if err := v.upgradeEdit(c, e); err != nil {
 				return err
 			}
 		}
 	}
 	for i := range len(c.Effects) {
-		switch in := ReadRow(c.Effects[i].Note); c.Effects[i].Kind {
-		case putOldNotices:
-			for range in.Count(EffectsMax) {
-				old := in.oldNotice()
+		switch in := schema.ReadRow(c.Effects[i].Note); c.Effects[i].Kind {
+		case schema.PutOldNotices:
+			for range in.Count(schema.EffectsMax) {
+				old := readOldNotice(&in)
 				v.upgradeNotice(c, &old)
 			}
-		case tellOwner:
-			v.upgradeTelling(c, in.Text(), ChangeKind(in.Count(int(Diverted))))
+		case schema.TellOwner:
+			v.upgradeTelling(c, in.Text(), schema.ChangeKind(in.Count(int(schema.Diverted))))
 		}
 	}
 	return nil
 }
 
-func (v *view) upgradeEdit(c *change, e *Effect) error {
+func (v *view) upgradeEdit(c *change, e *schema.Effect) error {
 	row, ok := v.Row(e.Booking)
-	if ok = ok && row.Status == StatusActive; !ok && e.Kind == SetSlots {
+	if ok = ok && row.Status == schema.StatusActive; !ok && e.Kind == schema.SetSlots {
 		return fmt.Errorf("state: booking %q is not active", e.Booking)
 	} else if !ok {
 		return nil
 	}
-	if row.Slots, row.Version = e.Slots, c.id; e.Kind == CancelBooking {
-		if row.Status = StatusCancelled; c.Outcome == Booked {
-			row.Status = StatusDiverted
+	if row.Slots, row.Version = e.Slots, c.id; e.Kind == schema.CancelBooking {
+		if row.Status = schema.StatusCancelled; c.Outcome == schema.Booked {
+			row.Status = schema.StatusDiverted
 		}
 	}
 	e.SetRow(&row, c.id, c.By)
-	e.Kind, e.Changed, e.Known = PutBooking, true, row.Owner == c.By
+	e.Kind, e.Changed, e.Known = schema.PutBooking, true, row.Owner == c.By
 	return nil
 }
 
 // An oldNotice is what one value could say of an owner's knowledge.
 type oldNotice struct {
-	Notice
-	was                  []Slot
+	schema.Notice
+	was                  []schema.Slot
 	unsure, acknowledged bool
 	ofBook, ofWrite      bool // what the owner has last learnt is the book's answer, or that of the write with the notice
 	trailed              bool // some of its words had no order
-	until                Minute
+	until                schema.Minute
 	outages              string
 }
 
-func (in *RowReader) oldNotice() (n oldNotice) {
+func readOldNotice(in *schema.RowReader) (n oldNotice) {
 	const (
 		unsure, acknowledged, labelled, outages, ofBook, until, asked = 1, 2, 4, 8, 16, 32, 64
 		kindSaid, kindTrail, kindReread                               = 1 << 7, 1 << 6, 1 << 5
 	)
 	n.Booking = in.Text()
 	kind, cause, flags := in.Byte(), in.Byte(), in.Byte()
-	n.Kind, n.Cause, n.was = ChangeKind(kind%kindReread), Cause(cause), in.anySlots(nil)
-	in.Require(n.Kind <= Diverted)
+	n.Kind, n.Cause, n.was = schema.ChangeKind(kind%kindReread), schema.Cause(cause), in.Slots(nil)
+	in.Require(n.Kind <= schema.Diverted)
 	n.unsure, n.acknowledged = flags&unsure != 0, flags&acknowledged != 0
 	learnt := n.Booking
 	if flags&ofBook == 0 {
@@ -120,38 +91,39 @@ func (in *RowReader) oldNotice() (n oldNotice) {
 		n.outages = in.Text()
 	}
 	if flags&until != 0 {
-		n.until = min(Minute(in.Uint32()), MinuteMax)
+		n.until = min(schema.Minute(in.Uint32()), schema.MinuteMax)
 	}
 	if flags&labelled != 0 {
 		n.Crew, n.Incident = in.Text(), in.Text()
 	}
 	if flags&asked != 0 {
-		n.Asked = in.slots(nil)
+		n.Asked = in.Slots(nil)
+		in.Require(len(n.Asked) > 0)
 	}
 	return n
 }
 
 // answer returns the one open answer that an old notice becomes. If the owner's own write came out otherwise
 // than it was shown, the owner may have waited for that result.
-func (n *oldNotice) answer() Answer {
-	a := Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook && !n.acknowledged && !n.unsure, Stands: n.Kind == Unchanged}
-	if n.unsure && n.Kind != Unchanged {
-		a.Says = SaysUnknown
+func (n *oldNotice) answer() schema.Answer {
+	a := schema.Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook && !n.acknowledged && !n.unsure, Stands: n.Kind == schema.Unchanged}
+	if n.unsure && n.Kind != schema.Unchanged {
+		a.Says = schema.SaysUnknown
 	}
-	a.Doubtful = n.Kind.IsChange() && n.Cause != CauseEdited && !n.acknowledged
+	a.Doubtful = n.Kind.IsChange() && n.Cause != schema.CauseEdited && !n.acknowledged
 	return a
 }
 
-func (n *oldNotice) namesNoSlot() bool { return n.Kind.holdsNothing() && len(n.was) == 0 }
+func (n *oldNotice) namesNoSlot() bool { return n.Kind.HoldsNothing() && len(n.was) == 0 }
 
 // upgradeNotice adds the effect for an old notice, which left out what the one before it had said.
 func (v *view) upgradeNotice(c *change, old *oldNotice) {
 	k := v.keyOf(cmp.Or(old.Booking, c.id))
 	before, n := v.notice(k, c.By), old.Notice
-	if old.Cause == CauseNone && n.Kind.IsChange() {
+	if old.Cause == schema.CauseNone && n.Kind.IsChange() {
 		old.Cause, n.Cause, n.By = before.Cause, before.Cause, before.By
 	} else if !n.Kind.IsChange() {
-		n.Cause = CauseNone
+		n.Cause = schema.CauseNone
 	}
 	if n.Crew == "" && n.Incident == "" {
 		n.Crew, n.Incident = before.Crew, before.Incident
@@ -166,32 +138,32 @@ func (v *view) upgradeNotice(c *change, old *oldNotice) {
 		a.Until = max(a.Until, v.changeEnds(k, c.By))
 	}
 	if old.unsure {
-		a.Until = max(a.Until, before.lasts())
+		a.Until = max(a.Until, before.Lasts())
 	}
 	// A notice may stand for answers that other replicas gave. It must not then have the write's name, which the next edit in that stream replaces.
 	if a.Own = old.ofWrite && !(old.unsure && (old.trailed || c.Outcome.Repeats())); a.Own {
 		a.OfBook = old.ofBook && !old.acknowledged
 	}
-	n.Answers = []Answer{a}
-	e := c.Add(PutNotice)
+	n.Answers = []schema.Answer{a}
+	e := c.Add(schema.PutNotice)
 	e.Notice, e.Outages = n, v.oldOutages(k, old.outages)
 }
 
 // upgradeTelling adds the effect for another's edit of a booking. The owner goes on knowing what it knew.
-func (v *view) upgradeTelling(c *change, booking string, kind ChangeKind) {
-	if row, _ := v.Row(booking); row.Status == StatusActive { // a cancel that found nothing to end has this effect too
+func (v *view) upgradeTelling(c *change, booking string, kind schema.ChangeKind) {
+	if row, _ := v.Row(booking); row.Status == schema.StatusActive { // a cancel that found nothing to end has this effect too
 		n := v.Notice(booking, row.Owner)
-		if n.Kind, n.Cause, n.By = kind, CauseEdited, c.By; n.Answers[0].Doubtful || n.Answers[0].Says == SaysUnknown {
+		if n.Kind, n.Cause, n.By = kind, schema.CauseEdited, c.By; n.Answers[0].Doubtful || n.Answers[0].Says == schema.SaysUnknown {
 			n.Answers[0].Until = max(n.Answers[0].Until, v.changeEnds(v.keyOf(booking), row.Owner))
 		}
-		c.Add(PutNotice).Notice = n
+		c.Add(schema.PutNotice).Notice = n
 	}
 }
 
 // oldOutages returns the outages that an old mark or notice named. Of many it gave a zero, a hash of the slots,
 // and a commit that stood for all their service windows up to there.
 func (v *view) oldOutages(k key, named string) []uint32 {
-	words := OldOutages(named)
+	words := schema.OldOutages(named)
 	if len(words) < 3 || words[0] != 0 {
 		return words
 	}
@@ -206,30 +178,22 @@ func (v *view) oldOutages(k key, named string) []uint32 {
 	return outages
 }
 
-// OldOutages returns the words in which an old mark names outages.
-func OldOutages(named string) (words []uint32) {
-	for word := range slices.Chunk([]byte(named[:len(named)/4*4]), 4) {
-		words = append(words, binary.BigEndian.Uint32(word))
-	}
-	return words
-}
-
 // upgradeFence turns a fence into the order that it stood for. An old write's stream and number act as its line and epoch.
-func (v *view) upgradeFence(f *Fence, by, id string) {
+func (v *view) upgradeFence(f *schema.Fence, by, id string) {
 	const allParts, partTables = 15, 32 // a table from there on is a resource's, less some parts
-	target, parts := f.Target, Parts(1)
+	target, parts := f.Target, schema.Parts(1)
 	switch {
-	case target.Table == ResourceTable:
+	case target.Table == schema.ResourceTable:
 		parts = allParts
 	case target.Table&^allParts == partTables:
-		target.Table, parts = ResourceTable, allParts&^Parts(target.Table)
-	case target.Table > HoldTable:
+		target.Table, parts = schema.ResourceTable, allParts&^schema.Parts(target.Table)
+	case target.Table > schema.HoldTable:
 		return
 	}
-	var lines []Line
+	var lines []schema.Line
 	for _, p := range f.UpTo {
 		if p.Seq > v.rows.Passed(p.Stream) {
-			lines = append(lines, Line{p.Stream, p.Seq + 1})
+			lines = append(lines, schema.Line{ID: p.Stream, Epoch: p.Seq + 1})
 		}
 	}
 	if len(lines) > 0 {
@@ -238,7 +202,7 @@ func (v *view) upgradeFence(f *Fence, by, id string) {
 }
 
 // changeEnds returns the end of the time that a name's change of k is about. Its owner may have heard of any slot that the booking has had meanwhile.
-func (v *view) changeEnds(k key, name string) Minute {
+func (v *view) changeEnds(k key, name string) schema.Minute {
 	for h := range heads(v.rows.notices(k)) {
 		if v.names.owners.name(h.owner) == name {
 			return h.span.End

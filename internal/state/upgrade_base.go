@@ -1,5 +1,7 @@
 package state
 
+import "emberline/internal/schema"
+
 // A base of rules level 2 is signed too, and a replica keeps it until the next archive. This file reads its rows.
 
 // The kinds of those rows.
@@ -11,13 +13,13 @@ const (
 // oldFences reads the fences in the head of a base. It needs the passed positions to have been loaded.
 func (t *tape) oldFences(s *Tables) {
 	for range t.count(0, 4) {
-		var f Fence
+		var f schema.Fence
 		var by, id string
 		t.text(&by)
 		word(t, &f.Target.Table)
 		t.text(&f.Target.ID)
 		t.text(&id)
-		if list(t, &f.UpTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); !t.failed {
+		if list(t, &f.UpTo, func(p *schema.Position) { t.long(&p.Stream); t.long(&p.Seq) }); !t.failed {
 			s.upgradeFence(&f, by, id)
 		}
 	}
@@ -29,25 +31,25 @@ type oldRecord struct {
 	outages map[string]string // by owner
 }
 
-func (v *view) readOldRecord(in RowReader) (s oldRecord, ok bool) {
+func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 	if !v.readIdentity(&in, &s.spelledRecord) {
 		return s, false
 	}
 	if len(s.slots) > 0 {
-		s.status = StatusActive
+		s.status = schema.StatusActive
 	} else if s.is(known | cancelled) {
-		s.status = StatusCancelled
+		s.status = schema.StatusCancelled
 	}
 	for in.Rest() != "" {
-		old := in.oldNotice()
+		old := readOldNotice(&in)
 		n, a := old.Notice, old.answer()
 		n.Labels, n.By = v.names.owners.labels(v.names.owners.spelled(in.Text())), v.names.owners.name(v.names.owners.spelled(in.Text()))
-		_, end := in.Uint32(), min(Minute(in.Uint32()), MinuteMax)
+		_, end := in.Uint32(), min(schema.Minute(in.Uint32()), schema.MinuteMax)
 		// The row doesn't say when the notice was made. A mark must replace it at a voter too, which knows that.
 		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure || old.namesNoSlot() {
 			a.Until = max(a.Until, end)
 		}
-		n.Answers = []Answer{a}
+		n.Answers = []schema.Answer{a}
 		if s.notices = append(s.notices, n); old.outages != "" {
 			if s.outages == nil {
 				s.outages = map[string]string{}
@@ -60,8 +62,8 @@ func (v *view) readOldRecord(in RowReader) (s oldRecord, ok bool) {
 
 // finishOldRecord is for when the other rows are in. Only the book that is its version shows that a booking was diverted.
 func (v *view) finishOldRecord(s *oldRecord) {
-	if r := v.rows.record(s.key); r.status == StatusCancelled && r.version != 0 && v.rows.record(key(r.version-1)).isBooking() {
-		r.status = StatusDiverted
+	if r := v.rows.record(s.key); r.status == schema.StatusCancelled && r.version != 0 && v.rows.record(key(r.version-1)).isBooking() {
+		r.status = schema.StatusDiverted
 		v.rows.setRecord(s.key, r)
 	}
 	for _, n := range s.notices {
@@ -72,8 +74,8 @@ func (v *view) finishOldRecord(s *oldRecord) {
 // recall restores the forgotten bookings that an old result makes changes of. It has their rows as a base does.
 func (v *view) recall(rows string) {
 	var restored []oldRecord
-	for in := ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
-		s, ok := v.readOldRecord(ReadRow(in.Text()))
+	for in := schema.ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
+		s, ok := v.readOldRecord(schema.ReadRow(in.Text()))
 		had := v.rows.record(s.key)
 		forgotten := uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.id(s.key)) != No && !had.hasRow() && !had.is(tentative)
 		if ok && (!s.is(known) || forgotten) && v.restore(&s.spelledRecord) {

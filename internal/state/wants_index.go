@@ -8,13 +8,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/fold"
+	"emberline/internal/mem"
+	"emberline/internal/schema"
 )
 
 // A wantIndex orders the wants in the batches of a spool, and finds those of one request. Tables share it with their
 // forks. Only readers add to it, so it costs commits nothing.
 type wantIndex struct {
 	batches []uint64
-	from    Minute // it may lack the wants that were over by then
+	from    schema.Minute // it may lack the wants that were over by then
 	wants   []indexedWant
 	byRank  []int32 // the first so many wants, in the order of the list
 	buckets []int32 // by request, one more than the latest want; a power of two of them
@@ -27,8 +29,8 @@ type wantIndex struct {
 // A wantSummary is enough to pass over a want without reading it.
 type wantSummary struct {
 	rank    uint64
-	request uint64 // a hash of its name, which is never zero
-	end     Minute // zero for a withdrawal
+	request uint64        // a hash of its name, which is never zero
+	end     schema.Minute // zero for a withdrawal
 	kinds   kindSet
 	owner   owner
 	book    key
@@ -56,16 +58,16 @@ const (
 )
 
 // IndexWants implements Reader.
-func (o *Overlay) IndexWants(now Minute) bool { return o.base.IndexWants(now) }
+func (o *Overlay) IndexWants(now schema.Minute) bool { return o.base.IndexWants(now) }
 
 // IndexWants implements Reader.
-func (t *Tables) IndexWants(now Minute) bool {
+func (t *Tables) IndexWants(now schema.Minute) bool {
 	const batchesAtOnce = 4
 	return len(t.wantIndex(max(now, t.season.Before), batchesAtOnce).batches) >= len(t.wants.batches)
 }
 
 // wantIndex returns the index, with up to so many more batches in it.
-func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
+func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 	x := t.names.wants
 	if x == nil || now < x.from || now > x.from+wantIndexLife || !t.wants.agrees(x.batches) || !x.knowsKinds(t.fleet) {
 		const slack = 60 // so that a clock which is set back a little costs no new index
@@ -75,7 +77,7 @@ func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 	for n := len(x.kindKeys); n < len(t.fleet.members); n++ {
 		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
 	}
-	var scratch Want
+	var scratch schema.Want
 	for ; len(x.batches) < len(t.wants.batches) && more > 0; more-- {
 		n := len(x.batches)
 		x.batches = append(x.batches, t.wants.batches[n])
@@ -109,10 +111,10 @@ func (x *wantIndex) kindSet(kindKey string) kindSet {
 	return x.kinds[kindKey]
 }
 
-func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
-	in := ReadRow(row.fields)
-	in.want(w)
-	s := wantSummary{rank: w.rank(), request: v.requestOf(row), end: EndOf(w.Asked), owner: row.owner, book: row.booking, sibling: row.booking}
+func (v *view) summarize(x *wantIndex, row *wantRow, w *schema.Want) wantSummary {
+	in := schema.ReadRow(row.fields)
+	in.Want(w)
+	s := wantSummary{rank: wantRank(w), request: v.requestOf(row), end: schema.EndOf(w.Asked), owner: row.owner, book: row.booking, sibling: row.booking}
 	for _, slot := range w.Asked {
 		if kind, known := v.kindAsked(slot); known {
 			s.kinds |= x.kindSet(kind)
@@ -124,7 +126,7 @@ func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
 }
 
 func (v *view) requestOf(row *wantRow) uint64 {
-	return xxhash.Sum64(appendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))) | 1<<63
+	return xxhash.Sum64(schema.AppendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))) | 1<<63
 }
 
 // numberOf returns the number of a booking's request. It is good until the next change.
@@ -136,7 +138,7 @@ func (v *view) numberOf(k key) string {
 }
 
 // kindAsked returns the fold.Key of the kind that a first choice is for.
-func (v *view) kindAsked(s Slot) (kind string, known bool) {
+func (v *view) kindAsked(s schema.Slot) (kind string, known bool) {
 	if s.Choice != 0 {
 		return fold.Key(s.Resource), true
 	}
@@ -155,7 +157,7 @@ func (x *wantIndex) add(w indexedWant) {
 	first := len(x.wants)
 	x.byOwner = append(x.byOwner, make([]int32, max(int(w.owner)+1-len(x.byOwner), 0))...)
 	w.ownersLast, x.byOwner[w.owner] = x.byOwner[w.owner], int32(first+1)
-	if x.wants = append(withRoom(x.wants), w); len(x.wants) > len(x.buckets) {
+	if x.wants = append(mem.WithRoom(x.wants), w); len(x.wants) > len(x.buckets) {
 		x.buckets, first = make([]int32, 2*len(x.buckets)), 0
 	}
 	for i := first; i < len(x.wants); i++ {

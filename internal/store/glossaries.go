@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -95,7 +96,7 @@ func (gs *glossaries) numbered(b bayou.Block) bayou.Block {
 	if b.Glossary != nil {
 		b.Glossary, b.Packed = nil, nil
 	}
-	if state.IsOld(b.Entries[len(b.Entries)/2].Result) {
+	if schema.IsOld(b.Entries[len(b.Entries)/2].Result) {
 		return b
 	}
 	n, ok := gs.spare.Get().(*state.Numbered)

@@ -15,6 +15,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
@@ -30,8 +31,8 @@ func notedSegments(count, noteWords int) (segments []bayou.Block) {
 	for n := range count {
 		b := bayou.Block{First: bayou.CSN(1 + n*size), Seal: bayou.Seal{EndsSegment: true}}
 		for c := uint64(b.First); len(b.Entries) < size; c++ {
-			who, slot := rng.IntN(min(10*n+1, 2000)), state.Slot{Resource: fmt.Sprint("T-", rng.IntN(99)), Window: state.Window{Start: state.Minute(c), End: state.Minute(c + 1)}}
-			r := state.Result{By: "ana", Effects: []state.Effect{{Kind: state.PutBooking, Status: state.StatusActive, Crew: fmt.Sprint("Crew ", who), Slots: []state.Slot{slot}}}}
+			who, slot := rng.IntN(min(10*n+1, 2000)), schema.Slot{Resource: fmt.Sprint("T-", rng.IntN(99)), Window: schema.Window{Start: schema.Minute(c), End: schema.Minute(c + 1)}}
+			r := schema.Result{By: "ana", Effects: []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusActive, Crew: fmt.Sprint("Crew ", who), Slots: []schema.Slot{slot}}}}
 			for range noteWords {
 				r.Effects[0].Note += fmt.Sprintf("%x ", rng.Uint64())
 			}
@@ -137,8 +138,8 @@ func TestNeedlessDefinitionsDoNotFillTheDisk(t *testing.T) {
 	for _, b := range segments {
 		var thief state.Numberer
 		b.Numbered = new(state.Numbered)
-		thief.Number(b.Numbered, 9000, func(int) (state.Position, string, string) {
-			return state.Position{}, fmt.Sprintf("%x%x%x:1", rng.Uint64(), rng.Uint64(), rng.Uint64()), ""
+		thief.Number(b.Numbered, 9000, func(int) (schema.Position, string, string) {
+			return schema.Position{}, fmt.Sprintf("%x%x%x:1", rng.Uint64(), rng.Uint64(), rng.Uint64()), ""
 		})
 		thief.Number(b.Numbered, len(b.Entries), b.Entry)
 		b.Packed, _ = wire.PackNumbered(b)

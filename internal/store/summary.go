@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A stream of events wants the few commits whose ids start with its client's name, however far back
@@ -85,7 +85,7 @@ func summarize(b bayou.Block) summary {
 			add(b.Entries[i].ID)
 		}
 		if b.Numbered == nil || b.Numbered.IsWhole(i) {
-			for _, step := range state.StepsOf(b.Entries[i].Result) {
+			for _, step := range schema.StepsOf(b.Entries[i].Result) {
 				add(step.ID)
 			}
 		}

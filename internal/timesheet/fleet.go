@@ -6,7 +6,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/fold"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // outOfService is the mark of paid time in which the unit was out of service.
@@ -36,8 +36,8 @@ type put struct {
 func (p put) precedes(q put) bool {
 	if p.by != q.by {
 		return false
-	} else if state.IsCounted(p.id) && state.IsCounted(q.id) && state.ClientOf(p.id) == state.ClientOf(q.id) {
-		return state.CountedBefore(p.id, q.id)
+	} else if schema.IsCounted(p.id) && schema.IsCounted(q.id) && schema.ClientOf(p.id) == schema.ClientOf(q.id) {
+		return schema.CountedBefore(p.id, q.id)
 	}
 	return slices.ContainsFunc(p.lines, func(a client.Line) bool {
 		return slices.ContainsFunc(q.lines, func(b client.Line) bool { return a.Line == b.Line && a.Epoch < b.Epoch })

@@ -16,7 +16,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/changes"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Sheet follows a log.
@@ -294,7 +294,7 @@ func (t *Sheet) takeMarks(e *client.Entry) {
 	for i, text := range e.Write.Seen.Marks {
 		encoded, _ := base64.RawURLEncoding.DecodeString(text) // the log has only sound ones
 		mark, _ := changes.ReadMark(string(encoded))
-		if mark.Owner != state.NameHash(e.By.Name) || slices.Contains(e.Outdated, i) {
+		if mark.Owner != schema.NameHash(e.By.Name) || slices.Contains(e.Outdated, i) {
 			continue
 		}
 		w := t.wordOf(e)

@@ -11,7 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/changes"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func oClock(h int) time.Time { return time.Date(2027, 8, 3, h, 0, 0, 0, time.UTC) }
@@ -77,9 +77,9 @@ func (l logged) entry(n int) *client.Entry {
 	case l.Release != nil:
 		l.Release = &client.Release{Booking: id, At: l.Release.At}
 	case l.Seen != nil:
-		mark := changes.Mark{Booking: id, Owner: state.NameHash(cmp.Or(l.owner, "e41"))}
+		mark := changes.Mark{Booking: id, Owner: schema.NameHash(cmp.Or(l.owner, "e41"))}
 		for _, s := range hours(l.shown) {
-			mark.Slots = append(mark.Slots, state.Slot{Resource: s.Resource, Window: state.Window{Start: state.MinuteOf(s.Start), End: state.MinuteOf(s.End)}})
+			mark.Slots = append(mark.Slots, schema.Slot{Resource: s.Resource, Window: schema.Window{Start: schema.MinuteOf(s.Start), End: schema.MinuteOf(s.End)}})
 		}
 		l.Seen = &client.Seen{Marks: []string{base64.RawURLEncoding.EncodeToString(mark.Append(nil))}}
 	}

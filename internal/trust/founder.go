@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // FirstTokenName is the name in the administrator's token that the first voter gets. Every other machine's token has
@@ -46,8 +46,8 @@ func (i *Identity) Founder() (key, token KeyID, known bool) {
 	for _, uri := range i.authority.URIs {
 		var keyText, tokenText string
 		if _, err := fmt.Sscanf(uri.Opaque, founderFormat, &keyText, &tokenText); err == nil {
-			key, _ = state.ParseKeyID(keyText)
-			token, known = state.ParseKeyID(tokenText)
+			key, _ = schema.ParseKeyID(keyText)
+			token, known = schema.ParseKeyID(tokenText)
 		}
 	}
 	return key, token, known

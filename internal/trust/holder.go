@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A Holder is a replica of this cluster, as its certificate shows it.
 type Holder struct {
 	Subject
-	Credential state.Credential // what a revocation would name it by
+	Credential schema.Credential // what a revocation would name it by
 
 	cluster string
 	key     ed25519.PublicKey

@@ -13,7 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // An Identity is one replica's proof of membership, and its means to check
@@ -23,7 +23,7 @@ type Identity struct {
 
 	key          ed25519.PrivateKey
 	chain        []*x509.Certificate // its own certificate, then that of the deputy who signed it, if one did
-	credential   state.Credential
+	credential   schema.Credential
 	authority    *x509.Certificate
 	authorityKey ed25519.PublicKey
 	tokens       *lru.Cache[string, *shownToken] // only genuine ones

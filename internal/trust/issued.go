@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // These files lie beside a machine's key, and have a line for each token that it has issued. Neither holds a secret.
@@ -52,7 +52,7 @@ func IssuedAt(dir string) (bearers []Caller, err error) {
 			if n, _ := fmt.Sscanf(line, registerFormat, &id, &c.Name, &rights, &c.Issued, &expires); n < 2 {
 				continue
 			}
-			c.Token.ID, _ = state.ParseKeyID(id)
+			c.Token.ID, _ = schema.ParseKeyID(id)
 			if c.Rights, _ = ParseRights(rights); expires != 0 {
 				c.Expires = time.Unix(expires, 0)
 			}

@@ -6,14 +6,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // SignatureSize is the length of what Sign and SignFile return.
 const SignatureSize = ed25519.SignatureSize
 
 // A KeyID says which key to try, and is what a revocation names.
-type KeyID = state.KeyID
+type KeyID = schema.KeyID
 
 // KeyIDOf names a public key.
 func KeyIDOf(key ed25519.PublicKey) KeyID {

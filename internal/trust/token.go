@@ -12,7 +12,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 const (
@@ -28,16 +28,16 @@ const (
 var seedEncoding = base64.RawURLEncoding.Strict()
 
 // Rights says what a caller may do. The booking rules judge most of that.
-type Rights = state.Rights
+type Rights = schema.Rights
 
 // The narrow rights, and the levels of rights in rising order.
 const (
-	Read       = state.Read
-	Backup     = state.Backup
-	Track      = state.Track
-	Crew       = state.Crew
-	Dispatcher = state.Dispatcher
-	Admin      = state.Admin
+	Read       = schema.Read
+	Backup     = schema.Backup
+	Track      = schema.Track
+	Crew       = schema.Crew
+	Dispatcher = schema.Dispatcher
+	Admin      = schema.Admin
 )
 
 // ParseRights is the inverse of Rights.String.
@@ -54,7 +54,7 @@ func ParseRights(word string) (Rights, error) {
 type Caller struct {
 	Name    string
 	Rights  Rights
-	Token   state.Credential
+	Token   schema.Credential
 	Issued  uint32    // in seconds since 1970, by the issuer's clock
 	Expires time.Time // zero: never
 }

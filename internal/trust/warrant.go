@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A warrant shows that a replica was given a token, without giving the token away. It is a
@@ -16,7 +16,7 @@ const warrantPurpose = "warrant"
 
 // Warrant signs with a token's key that this replica may use the token for a scope. The
 // author must be the token's, or no peer would take what is written under the warrant.
-func (i *Identity) Warrant(author state.Author, token string, scope []byte) ([]byte, error) {
+func (i *Identity) Warrant(author schema.Author, token string, scope []byte) ([]byte, error) {
 	t, err := i.shown(token)
 	if err != nil {
 		return nil, err
@@ -30,17 +30,17 @@ func (i *Identity) Warrant(author state.Author, token string, scope []byte) ([]b
 
 // Warranted checks that a warrant is for this holder and scope, and returns the author that
 // it lets the holder name. It can't tell when the warrant was made, so it ignores expiry.
-func (i *Identity) Warranted(holder Holder, scope, warrant []byte) (state.Author, error) {
+func (i *Identity) Warranted(holder Holder, scope, warrant []byte) (schema.Author, error) {
 	if len(warrant) < SignatureSize {
-		return state.Author{}, errors.New("there is no warrant")
+		return schema.Author{}, errors.New("there is no warrant")
 	}
 	g, err := i.parseGrant(string(warrant[SignatureSize:]))
 	if err != nil {
-		return state.Author{}, fmt.Errorf("not a grant of cluster %s: %w", i.Cluster, err)
+		return schema.Author{}, fmt.Errorf("not a grant of cluster %s: %w", i.Cluster, err)
 	}
 	message := slices.Concat(holder.key, scope)
 	if ed25519.VerifyWithOptions(g.key, message, warrant[:SignatureSize], signing(i.Cluster, warrantPurpose)) != nil {
-		return state.Author{}, fmt.Errorf("%s was not given the token of %s", holder.Name, g.caller.Name)
+		return schema.Author{}, fmt.Errorf("%s was not given the token of %s", holder.Name, g.caller.Name)
 	}
 	return g.caller.via(holder.Credential), nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -34,11 +35,11 @@ type Warning struct {
 	Resource string
 	Bookings []string
 	// Window is the time between the two slots, or the limit's window in which the excess is largest.
-	state.Window
-	Limit   string       // its id
-	Excess  state.Minute // beyond the limit, or that the journey lacks
-	Metres  uint32       // between the two incidents
-	Nearest []string     // the registered names that are most alike
+	schema.Window
+	Limit   string        // its id
+	Excess  schema.Minute // beyond the limit, or that the journey lacks
+	Metres  uint32        // between the two incidents
+	Nearest []string      // the registered names that are most alike
 }
 
 // A unit is taken to travel in a straight line, at the speed that its attribute gives or else at the default.
@@ -58,7 +59,7 @@ func OfBooking(view state.Reader, id string) (warnings []Warning) {
 		return nil
 	}
 	row, _ := view.Row(id)
-	if row.Status != state.StatusActive {
+	if row.Status != schema.StatusActive {
 		return nil
 	}
 	if w := OfIncident(view, row.Incident); w != nil {
@@ -78,7 +79,7 @@ func OfBooking(view state.Reader, id string) (warnings []Warning) {
 }
 
 // All returns the warnings about the calendars of all units during a window, by start.
-func All(view state.Reader, during state.Window) (warnings []Warning) {
+func All(view state.Reader, during schema.Window) (warnings []Warning) {
 	const unitsAtOnce = 256
 	for after := ""; len(view.Incidents())+len(view.Limits()) > 0; {
 		units := view.Resources(after, unitsAtOnce)
@@ -95,12 +96,12 @@ func All(view state.Reader, during state.Window) (warnings []Warning) {
 	return warnings
 }
 
-func ofUnit(view state.Reader, unit *state.Resource, during state.Window) []Warning {
+func ofUnit(view state.Reader, unit *schema.Resource, during schema.Window) []Warning {
 	return append(journeys(view, unit, during), excesses(view, unit.ID, during)...)
 }
 
 // journeys looks at each two slots of a unit that follow each other, if either overlaps a window.
-func journeys(view state.Reader, unit *state.Resource, during state.Window) (warnings []Warning) {
+func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (warnings []Warning) {
 	if len(view.Incidents()) < 2 {
 		return nil
 	}
@@ -110,15 +111,15 @@ func journeys(view state.Reader, unit *state.Resource, during state.Window) (war
 	}
 	var last state.Claim
 	var from *state.Incident
-	for _, c := range view.Claims(unit.ID, state.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
+	for _, c := range view.Claims(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
 		view.Spend(workPerClaim)
 		row, _ := view.Row(c.Booking)
 		to := view.Incident(row.Incident)
 		if from != nil && to != nil && from != to && (last.Overlaps(during) || c.Overlaps(during)) {
 			metres := from.At.Vector().DistanceTo(to.At.Vector()).Metres()
-			if takes, has := state.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
+			if takes, has := schema.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
 				warnings = append(warnings, Warning{
-					Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: state.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
+					Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
 					Text: fmt.Sprintf("%s has %s hours from %s to travel %d km from %s to %s, which takes %s hours at %g km/h.",
 						unit.ID, has.Hours(), moment(last.End), (metres+500)/1000, from.Name, to.Name, takes.Hours(), speed),
 				})
@@ -130,13 +131,13 @@ func journeys(view state.Reader, unit *state.Resource, during state.Window) (war
 }
 
 // excesses gives one warning for each limit and each run of slots that pass it, of those that overlap a window.
-func excesses(view state.Reader, unit string, during state.Window) (warnings []Warning) {
+func excesses(view state.Reader, unit string, during schema.Window) (warnings []Warning) {
 	for _, l := range view.LimitsOn(nil, unit) {
-		reach := state.DutyReach(during, l.Per, view.Season().Before)
-		load := state.WorkloadOf(view.Booked(nil, unit, reach, "", nil), reach)
+		reach := schema.DutyReach(during, l.Per, view.Season().Before)
+		load := schema.WorkloadOf(view.Booked(nil, unit, reach, "", nil), reach)
 		var worst []Warning
 		for _, stretch := range load {
-			if stretch = (state.Window{Start: max(stretch.Start, during.Start), End: min(stretch.End, during.End)}); stretch.Start >= stretch.End {
+			if stretch = (schema.Window{Start: max(stretch.Start, during.Start), End: min(stretch.End, during.End)}); stretch.Start >= stretch.End {
 				continue
 			}
 			near := load.Around(stretch, l.Per)
@@ -166,7 +167,7 @@ func excesses(view state.Reader, unit string, during state.Window) (warnings []W
 	return warnings
 }
 
-func moment(m state.Minute) string { return m.Time().Format(time.RFC3339) }
+func moment(m schema.Minute) string { return m.Time().Format(time.RFC3339) }
 
 // OfIncident warns of a label that names no registered incident. An agency that registers none gets no such warning.
 func OfIncident(view state.Reader, name string) *Warning {

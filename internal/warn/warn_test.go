@@ -7,6 +7,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -19,27 +21,27 @@ type office struct {
 
 func newOffice(t *testing.T) *office {
 	o := &office{Tables: state.New(), t: t}
-	o.do(booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T", Kind: "tender", InService: true}})
+	o.do(booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T", Kind: "tender", InService: true}})
 	return o
 }
 
 func (o *office) do(r booking.Request) (id string) {
 	o.t.Helper()
 	n := o.Head() + 1
-	r.By, r.Accepted, id = state.Author{Name: "hq", Rights: state.Admin}, 60, fmt.Sprint("w:", n)
+	r.By, r.Accepted, id = schema.Author{Name: "hq", Rights: schema.Admin}, 60, fmt.Sprint("w:", n)
 	result, _ := o.rules.Decide(o.Tables, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: n}, ID: id, Body: r.Encode()})
-	if err := o.Apply(n, 1, n, id, result); err != nil || state.OutcomeOf(result) == state.Rejected {
-		o.t.Fatalf("%s is %v: %v", id, state.OutcomeOf(result), err)
+	if err := o.Apply(n, 1, n, id, result); err != nil || schema.OutcomeOf(result) == schema.Rejected {
+		o.t.Fatalf("%s is %v: %v", id, schema.OutcomeOf(result), err)
 	}
 	return id
 }
 
 func (o *office) register(name string, lat float64) {
-	o.do(booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: state.PointAt(lat, -121)}})
+	o.do(booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: geo.PointAt(lat, -121)}})
 }
 
-func (o *office) book(incident string, start, end state.Minute) string {
-	return o.do(booking.Request{Op: booking.Book, Incident: incident, Override: "needed", Needs: []booking.Need{{Resource: "T", Window: state.Window{Start: start, End: end}}}})
+func (o *office) book(incident string, start, end schema.Minute) string {
+	return o.do(booking.Request{Op: booking.Book, Incident: incident, Override: "needed", Needs: []booking.Need{{Resource: "T", Window: schema.Window{Start: start, End: end}}}})
 }
 
 func expect(t *testing.T, warnings []Warning, want ...string) {
@@ -53,7 +55,7 @@ func expect(t *testing.T, warnings []Warning, want ...string) {
 	}
 }
 
-var always = state.Window{End: state.MinuteMax}
+var always = schema.Window{End: schema.MinuteMax}
 
 func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 	o := newOffice(t)
@@ -66,8 +68,8 @@ func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 	expect(t, All(o, always), "too_far [w:2 w:3] 1100-1130 by 36")
 	expect(t, OfBooking(o, first), "too_far [w:2 w:3] 1100-1130 by 36")
 	expect(t, OfBooking(o, last))
-	expect(t, All(o, state.Window{Start: 1200, End: 2000}))
-	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: state.Resource{ID: "T", Kind: "tender", Attributes: state.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
+	expect(t, All(o, schema.Window{Start: 1200, End: 2000}))
+	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{ID: "T", Kind: "tender", Attributes: schema.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
 	expect(t, All(o, always))
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire/column"
 )
 
@@ -71,7 +71,7 @@ func (e *Encoder) farCommits(b bayou.Block) (frame []byte, ok bool) {
 }
 
 // isOld reports whether a block's results are mostly of releases before 0.3.0, which can't be numbered.
-func isOld(b bayou.Block) bool { return state.IsOld(b.Entries[len(b.Entries)/2].Result) }
+func isOld(b bayou.Block) bool { return schema.IsOld(b.Entries[len(b.Entries)/2].Result) }
 
 func appendFarHead(frame []byte, b bayou.Block) []byte {
 	return b.Seal.Append(append(binary.AppendUvarint(frame, uint64(b.First)), b.Digest[:]...))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -22,9 +23,9 @@ func PackNumbered(b bayou.Block) ([]byte, bool) {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Glossary().Definitions())))
-	data, start := state.BeginText(appendBlockHead(data, b))
+	data, start := schema.BeginText(appendBlockHead(data, b))
 	data, ok := b.Numbered.AppendRows(data)
-	*buf = appendLightlyPacked(state.EndText(data, start), b.Numbered.Texts())
+	*buf = appendLightlyPacked(schema.EndText(data, start), b.Numbered.Texts())
 	return slices.Clone(*buf), ok
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // The row layout. Streams are random, so they have a fixed width; all other numbers are
@@ -94,7 +94,7 @@ func readBlockRows(rows string, entries []bayou.Entry) (bayou.Block, error) {
 
 // readEntries reports whether the rows are exactly so many entries.
 func readEntries(rows string, entries []bayou.Entry) bool {
-	in, names := state.ReadRow(rows), make([]bayou.Name, 0, 512)
+	in, names := schema.ReadRow(rows), make([]bayou.Name, 0, 512)
 	for i := range entries {
 		e, n := &entries[i], in.Count(len(names))
 		if n == 0 {

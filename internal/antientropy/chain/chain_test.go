@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -42,7 +42,7 @@ func (l *fedLog) head() bayou.CSN { return bayou.CSN(len(l.entries)) }
 
 // grow appends blocks of 20 commits. A segment has 200 at first, as it would with long notes.
 func (l *fedLog) grow(commits int) {
-	result := (&state.Result{Outcome: state.Applied, By: "ana"}).Encode()
+	result := (&schema.Result{Outcome: schema.Applied, By: "ana"}).Encode()
 	id := func(n int) string { return fmt.Sprintf("%016x", uint64(n)*0x9e3779b97f4a7c15) } // about as dear as a real commit
 	for range commits / 20 {
 		first := len(l.entries)

@@ -10,7 +10,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // openBoard gives two incidents a day's bookings, and shows the dispatcher that day.
@@ -95,7 +95,7 @@ func TestMovesAreCountedAcrossTabs(t *testing.T) {
 			ids = append(ids, entry.Write.ID)
 		}
 	}
-	if len(ids) != 2 || !state.CountedBefore(ids[0], ids[1]) {
+	if len(ids) != 2 || !schema.CountedBefore(ids[0], ids[1]) {
 		t.Errorf("the moves have the ids %q", ids)
 	}
 }

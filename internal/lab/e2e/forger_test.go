@@ -8,7 +8,7 @@ import (
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -19,7 +19,7 @@ type forger struct {
 	id     *trust.Identity
 	keys   origin.Notary
 	token  string
-	author state.Author
+	author schema.Author
 
 	nonce  uint64
 	signer *origin.Signer
@@ -39,7 +39,7 @@ func (f *forger) begin(nonce uint64) {
 	f.nonce, f.signer, f.seq = nonce, origin.NewSigner(f.keys, nonce, false), 0
 }
 
-func cancelBy(author state.Author, target string) string {
+func cancelBy(author schema.Author, target string) string {
 	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
 }
 

@@ -15,7 +15,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
 	"emberline/internal/origin"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -23,17 +23,17 @@ import (
 // a real write that an administrator made at another laptop.
 func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
 	admin := booking.AuthorOf(real.Body)
-	inVictimsStream := func(author state.Author) *bayou.Write {
+	inVictimsStream := func(author schema.Author) *bayou.Write {
 		return &bayou.Write{Name: real.Name, Stamp: real.Stamp, ID: "forged:1", Body: cancelBy(author, "office:1"), Proof: real.Proof}
 	}
-	inOwnStream := func(author state.Author, credentials func() *bayou.Credentials) *bayou.Write {
+	inOwnStream := func(author schema.Author, credentials func() *bayou.Credentials) *bayou.Write {
 		f.begin(rand.Uint64())
 		return f.sign(f.draft("forged:1", 1, cancelBy(author, "office:1")), credentials())
 	}
 	warrant, err := f.keys.Warrant(origin.Own{Stream: real.Stream, Nonce: f.nonce}, f.author, f.token)
 	f.must(err)
 	renamed, promoted, elsewhere := f.author, f.author, f.author
-	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, state.Admin, admin.Via
+	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, schema.Admin, admin.Via
 	return map[string]*bayou.Write{
 		"an altered write":                     inVictimsStream(admin),
 		"the victim's credentials":             f.sign(inVictimsStream(admin), real.Proof.Credentials),
@@ -42,7 +42,7 @@ func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
 		"another user's name":                  inOwnStream(renamed, f.credentials),
 		"higher rights":                        inOwnStream(promoted, f.credentials),
 		"another replica's name":               inOwnStream(elsewhere, f.credentials),
-		"no author":                            inOwnStream(state.Author{}, f.credentials),
+		"no author":                            inOwnStream(schema.Author{}, f.credentials),
 		"a borrowed warrant": inOwnStream(admin, func() *bayou.Credentials {
 			return bayou.NewCredentials(f.signer.Stream(), real.Proof.Credentials.Text)
 		}),

@@ -20,8 +20,8 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -78,14 +78,14 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 	l.must(err)
 	defer stolen.Close()
 
-	voter, _ := state.ParseKeyID(l.keyOf("voter-1"))
+	voter, _ := schema.ParseKeyID(l.keyOf("voter-1"))
 	for i, c := range []struct {
 		request booking.Request
 		want    client.Denial
 	}{
 		{booking.Request{Op: booking.Cancel, Booking: "e41:1"}, client.DeniedOwner},
-		{booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "scrap"}}, client.DeniedRights},
-		{booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: voter}}, client.DeniedRights},
+		{booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-14", Kind: "scrap"}}, client.DeniedRights},
+		{booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: voter}}, client.DeniedRights},
 	} {
 		c.request.By = id.Author(caller)
 		sub := replica.Write{ID: fmt.Sprint("thief:", i), Request: &c.request}

@@ -14,7 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/parcel"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -84,7 +84,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	unsealed, ownKey, misplaced, altered := forged, forged, forged, real
 	unsealed.Seal, ownKey.Seal.Sealer, misplaced.Seal = bayou.Seal{}, f.id.KeyID(), real.Seal
 	altered.Entries = slices.Clone(real.Entries)
-	var r state.Result
+	var r schema.Result
 	l.must(r.Decode(real.Entries[len(real.Entries)-1].Result))
 	r.Effects[0].Crew = "thief"
 	altered.Entries[len(real.Entries)-1].Result = r.Encode()

@@ -15,7 +15,7 @@ import (
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -52,7 +52,7 @@ func TestStolenVotersKeyVouchesForNothingThroughALaptop(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	voter, thief := l.newFormerVoter(), l.newForger("thief")
 	asAdmin := func(id string) *bayou.Write {
-		body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
+		body := cancelBy(schema.Author{Name: "ada", Rights: schema.Admin}, "nothing:1")
 		return voter.vouch(bayou.Write{Name: bayou.Name{Stream: bayou.Stream(rand.Uint64()), Seq: 1}, Stamp: 1, ID: id, Body: body})
 	}
 	voter.revoke("admin:1", false)
@@ -75,7 +75,7 @@ func TestStolenVotersKeyVouchesForNothingThroughACutOffServer(t *testing.T) {
 	voter, courier := l.newFormerVoter(), l.newForger("courier")
 	l.must(l.Cut("camp-1"))
 	voter.revoke("admin:1", true)
-	archive := booking.Request{Op: booking.Archive, Before: state.MinuteMax - 1, By: state.Author{Name: "ada", Rights: state.Admin}}
+	archive := booking.Request{Op: booking.Archive, Before: schema.MinuteMax - 1, By: schema.Author{Name: "ada", Rights: schema.Admin}}
 	courier.link(campServer, wire.Writes{voter.vouch(bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, Stamp: 1, ID: "forged:1", Body: archive.Encode()})})
 	l.awaitWrite(campLaptop, "forged:1")
 	l.submit(l.at(campLaptop), cancelOf("e41:1", "nothing:1"))
@@ -107,7 +107,7 @@ func TestStolenVotersKeyVouchesForNothingThroughACutOffVoter(t *testing.T) {
 	l.must(l.Cut(site))
 	voter.revoke("admin:1", true)
 	forged := func(stream bayou.Stream) bayou.Write {
-		body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
+		body := cancelBy(schema.Author{Name: "ada", Rights: schema.Admin}, "nothing:1")
 		return bayou.Write{Name: bayou.Name{Stream: stream, Seq: 1}, Stamp: 1, ID: fmt.Sprintf("forged:%d", stream), Body: body}
 	}
 	courier.link("voter-3", wire.Writes{voter.vouch(forged(1))})

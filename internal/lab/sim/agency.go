@@ -6,6 +6,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/model"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -116,7 +117,7 @@ func (p *process) checkTellings() {
 		}
 		untold--
 		p.world.tally["changes that count as told"]++
-		if c.Kind != state.Archived && !l.model.WasTold(model.Party{Booking: c.Booking, Name: c.Owner}) {
+		if c.Kind != schema.Archived && !l.model.WasTold(model.Party{Booking: c.Booking, Name: c.Owner}) {
 			p.violate("P9", "has %+v as told, and no dispatcher has told of it as it stands%s", c, l.storyOf(c.Booking))
 		}
 	}

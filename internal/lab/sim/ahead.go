@@ -9,8 +9,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -98,7 +98,7 @@ func (p *process) checkNoReceiptIsLeft() {
 
 // A statedRow is a booking as some commit has left it.
 type statedRow struct {
-	state.Row
+	schema.Row
 	commit bayou.CSN
 }
 
@@ -132,12 +132,12 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 		fault := ""
 		switch version, has := shown.Lookup(row.Version); {
 		case hasEnded(&stated.Row):
-			if row.Status == state.StatusActive {
+			if row.Status == schema.StatusActive {
 				fault = "a receipt has ended"
 			}
-		case edited && hasEnded(&edit.Row) && row.Status == state.StatusLost && stated.Status == state.StatusLost: // there was nothing to end
-		case edited && edit.Status == state.StatusLost && row.Labels == edit.Labels && row.Noted == edit.Noted: // a lost book's labels are all that it set
-		case edited && edit.Status == state.StatusLost && stated.Status == state.StatusActive: // the edit is shown as rejected, and the book was not lost after all
+		case edited && hasEnded(&edit.Row) && row.Status == schema.StatusLost && stated.Status == schema.StatusLost: // there was nothing to end
+		case edited && edit.Status == schema.StatusLost && row.Labels == edit.Labels && row.Noted == edit.Noted: // a lost book's labels are all that it set
+		case edited && edit.Status == schema.StatusLost && stated.Status == schema.StatusActive: // the edit is shown as rejected, and the book was not lost after all
 		case edited && !hasEnded(&row) && version.Commit != 0 && (hasEnded(&edit.Row) || l.first[edit.by] == 0 || l.first[edit.by] > view.Early()):
 			fault = "the tentative result of " + edit.by + " has changed"
 		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
@@ -153,12 +153,12 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 
 // checkResultsThatStand demands that a waiting write is pending once a receipt has taken a slot of the row that it has left.
 func (p *process) checkResultsThatStand(view *bayou.View) {
-	var res state.Result
+	var res schema.Result
 	for i := range view.Len() {
 		w, result := view.Execution(i)
 		for _, part := range partsOfResult(w.ID, result) {
 			known, _ := view.Tentative().Lookup(part.ID)
-			if known.Commit != 0 || known.Depth != i || view.IsDisplaced(i) || res.Decode(part.Result) != nil || res.Outcome != state.Booked {
+			if known.Commit != 0 || known.Depth != i || view.IsDisplaced(i) || res.Decode(part.Result) != nil || res.Outcome != schema.Booked {
 				continue
 			}
 			if b, _ := view.Tentative().Booking(cmp.Or(res.Booking(), part.ID)); b.Version == part.ID && b.Tentative && len(b.Slots) < len(res.Slots()) {
@@ -168,24 +168,24 @@ func (p *process) checkResultsThatStand(view *bayou.View) {
 	}
 }
 
-func hasEnded(row *state.Row) bool {
-	return row.Status != state.StatusActive && row.Status != state.StatusLost
+func hasEnded(row *schema.Row) bool {
+	return row.Status != schema.StatusActive && row.Status != schema.StatusLost
 }
 
-func sameHours(a, b []state.Slot) bool {
-	return slices.EqualFunc(a, b, func(a, b state.Slot) bool { return fold.Same(a.Resource, b.Resource) && a.Window == b.Window })
+func sameHours(a, b []schema.Slot) bool {
+	return slices.EqualFunc(a, b, func(a, b schema.Slot) bool { return fold.Same(a.Resource, b.Resource) && a.Window == b.Window })
 }
 
 // An editedRow is a booking as some tentative result leaves it.
 type editedRow struct {
-	state.Row
+	schema.Row
 	by string // the write's id
 }
 
 // tentativeEdits names for each booking the last write that has changed it, and whose result is still tentative.
 func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
 	edits := map[string]editedRow{}
-	var res state.Result
+	var res schema.Result
 	for i := range view.Len() {
 		w, result := view.Execution(i)
 		for _, part := range partsOfResult(w.ID, result) {
@@ -194,11 +194,11 @@ func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
 			}
 			known, _ := view.Tentative().Lookup(part.ID)
 			for _, e := range res.Effects {
-				if e.Kind != state.PutBooking || !e.Changed || e.Booking == "" {
+				if e.Kind != schema.PutBooking || !e.Changed || e.Booking == "" {
 					continue
 				}
 				left := e.Row(part.ID, res.By)
-				confirms := func(row state.Row) bool {
+				confirms := func(row schema.Row) bool {
 					return row.ID == left.ID && row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots)
 				}
 				if row, _ := view.Tentative().Row(e.Booking); known.Commit == 0 && !view.IsFinal(w.Name) {

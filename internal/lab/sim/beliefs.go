@@ -14,6 +14,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -55,7 +56,7 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	own := l.writes[s.copies[0]]
 	parts := partsAsAccepted(own.Write)
 	copiesAbout := func(id string) []bayou.Name {
-		shares := func(p booking.Step) bool { return cmp.Or(p.Booking, p.ID) == id && p.AnswerOf != (state.Position{}) }
+		shares := func(p booking.Step) bool { return cmp.Or(p.Booking, p.ID) == id && p.AnswerOf != (schema.Position{}) }
 		if own.tick < s.tick || slices.ContainsFunc(parts, shares) {
 			return append(l.honest(l.copies[w.ID+" "+o.by.Name]), own.Name)
 		}
@@ -83,7 +84,7 @@ func (o *owner) learn(s *submission, r replica.Result) {
 			case r.Pending:
 				l.tally["owners answered pending"]++
 				b.pendingAt = max(b.pendingAt, given)
-			case part.Op == booking.Book || said.Outcome == state.Booked || said.Outcome == state.Applied:
+			case part.Op == booking.Book || said.Outcome == schema.Booked || said.Outcome == schema.Applied:
 				b.hear(given, l.spelt(slotsAsSent(said.Slots)))
 			}
 		}
@@ -100,13 +101,13 @@ func resultOfPart(r replica.Result, id string) replica.Result {
 			return part
 		}
 	}
-	return replica.Result{ID: id, Outcome: state.Rejected}
+	return replica.Result{ID: id, Outcome: schema.Rejected}
 }
 
 // contradicts reports whether a result says something else than a copy's answer. A cancel's says nothing unless it was rejected.
 func contradicts(r replica.Result, answer *booking.Shown) bool {
 	refused := answer.Known && len(answer.Slots) == 0
-	return !answer.Pending && (!state.SameSlots(answer.Slots, r.Slots) || refused != (r.Outcome == state.Rejected))
+	return !answer.Pending && (!schema.SameSlots(answer.Slots, r.Slots) || refused != (r.Outcome == schema.Rejected))
 }
 
 // spelt gives slots the ids that their resources have in the log. A view that lacks one may know it by another spelling.
@@ -146,7 +147,7 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	b.Pending = b.Pending && (isBook || taken.Owner == h.by.Name || !taken.Taken) // another's write of some other sort leaves nothing to tell of
 	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
 	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
-		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return fold.Same(s.Resource, was.Resource) })
+		return slices.ContainsFunc(now.Slots, func(s schema.Slot) bool { return fold.Same(s.Resource, was.Resource) })
 	})
 	for _, n := range known.copies {
 		b.Copies = append(b.Copies, positionOf(n))
@@ -154,7 +155,7 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	return b, now
 }
 
-var noTimeHasPassed state.Minute
+var noTimeHasPassed schema.Minute
 
 func allChanges(r state.Reader, f state.Filter) []state.Change {
 	return r.Changes(f, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
@@ -172,10 +173,10 @@ func (p *process) asListed(c *state.Change, view replica.View) client.Change {
 // look reads the crew's changes from a view that honours the device's session.
 func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 	if w := o.world; o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
-		listed := allChanges(reader, state.Filter{Labels: state.Labels{Owner: o.by.Name}, Window: allTime})
+		listed := allChanges(reader, state.Filter{Labels: schema.Labels{Owner: o.by.Name}, Window: allTime})
 		o.unseen, o.readIn, o.readAt = nil, p.sightIn(view).forModel(w.ledger), w.ledger.tick()
 		for _, i := range w.Perm(len(listed)) {
-			if listed[i].Kind != state.Pending { // there is nothing to acknowledge yet
+			if listed[i].Kind != schema.Pending { // there is nothing to acknowledge yet
 				o.unseen = append(o.unseen, p.asListed(&listed[i], view))
 			}
 		}
@@ -189,7 +190,7 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 // checkBeliefs holds any view to P9.
 func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 	w, name := o.world, o.by.Name
-	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
+	filter := state.Filter{Labels: schema.Labels{Owner: name}, Window: allTime}
 	listed := allChanges(reader, filter)
 	ids := slices.Collect(maps.Keys(o.beliefs))
 	assigned, _ := reader.Bookings(filter, state.Cursor{}, 1<<20)
@@ -207,7 +208,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 			continue // no view can know what the crew has heard before it has that result
 		}
 		open := reader.Season().Before
-		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
+		if schema.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
 		if b.Pending && p.retriedWhenArchived(o.beliefs[id].copies, id) {
@@ -223,7 +224,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		}
 		differs := b.Differs(stands, now.OutOfService)
 		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {
-		case i >= 0 && !state.SameSlots(listed[i].Now, now.Slots):
+		case i >= 0 && !schema.SameSlots(listed[i].Now, now.Slots):
 			p.violate("P9", "tells %s of %+v, but the booking holds %v", name, listed[i], now.Slots)
 		case i >= 0 && differs && o.beliefs[id].strayed <= o.beliefs[id].given && lapsesEarly(reader, filter, id, endOf(b.Slots)):
 			p.violate("P9", "takes %+v for past while %s still counts on %v%s%s", listed[i], name, b.Slots, w.ledger.storyOf(id), p.tailOf(id))
@@ -247,26 +248,26 @@ func (p *process) retriedWhenArchived(copies []bayou.Name, id string) bool {
 		}
 	}
 	c := l.writes[last].commit
-	if !p.log().View().IsFinal(last) || l.at(c).outcome != state.Duplicate {
+	if !p.log().View().IsFinal(last) || l.at(c).outcome != schema.Duplicate {
 		return false
 	}
 	for at, s := range l.seasons {
-		if b, _ := s.whole.Booking(id); at < c && len(b.Slots) > 0 && state.EndOf(b.Slots) <= s.before && !s.live[id] {
+		if b, _ := s.whole.Booking(id); at < c && len(b.Slots) > 0 && schema.EndOf(b.Slots) <= s.before && !s.live[id] {
 			return true
 		}
 	}
 	return false
 }
 
-func endOf(slots []client.Slot) (end state.Minute) {
+func endOf(slots []client.Slot) (end schema.Minute) {
 	for _, s := range slots {
-		end = max(end, state.MinuteOf(s.End))
+		end = max(end, schema.MinuteOf(s.End))
 	}
 	return end
 }
 
 // lapsesEarly reports whether a change is past before the slots that its owner counts on have ended.
-func lapsesEarly(reader state.Reader, filter state.Filter, id string, end state.Minute) bool {
+func lapsesEarly(reader state.Reader, filter state.Filter, id string, end schema.Minute) bool {
 	return end > 0 && slices.ContainsFunc(reader.Changes(filter, end-1, state.Cursor{}, 1<<20).Changes, func(c state.Change) bool {
 		return c.Booking == id && c.Past
 	})

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -149,7 +150,7 @@ func (p *process) checkPromised() {
 
 const holdsCheckedMax = 500
 
-var allTime = state.Window{End: state.MinuteMax}
+var allTime = schema.Window{End: schema.MinuteMax}
 
 // storedID returns the id that a state has for a resource, whose first put may have spelt it otherwise.
 func storedID(r state.Reader, resource string) string {
@@ -175,7 +176,7 @@ func (p *process) checkResult(r replica.Result) {
 	case r.Pending:
 	case r.Commit == 0 && first != 0 && first <= p.shown:
 		p.violate("P4", "calls %s tentative at commit %d, though it committed at %d", r.ID, p.shown, first)
-	case r.Commit != 0 && state.IsShutOut(r.Outcome, r.Cause) && (first == 0 || first > p.shown):
+	case r.Commit != 0 && schema.IsShutOut(r.Outcome, r.Cause) && (first == 0 || first > p.shown):
 		p.checkFinal(r)
 	case r.Commit != 0 && r.Commit != first:
 		p.violate("P4", "says that %s committed at %d, not at %d", r.ID, r.Commit, first)
@@ -187,7 +188,7 @@ func (p *process) checkResult(r replica.Result) {
 // checkAnswer holds a result to the write that it answers, which may have lost its ID.
 // The replica holds that write as own.
 func (p *process) checkAnswer(sub sent, own bayou.Name, r replica.Result) {
-	w, lost := p.world, r.Outcome == state.Conflict
+	w, lost := p.world, r.Outcome == schema.Conflict
 	switch {
 	case !lost:
 		p.checkResult(r)
@@ -218,8 +219,8 @@ func (p *process) checkFinal(r replica.Result) {
 	} else if e := p.world.ledger.at(r.Commit).of(r.ID); r.ID != e.id || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
 		p.violate("P4", "gives %+v, but that commit is %s, %v with %v", r, e.ID, e.outcome, e.slots)
 	} else {
-		for _, s := range state.StepsOf(e.result) {
-			if got, step := resultOfPart(r, s.ID), e.of(s.ID); got.Outcome != min(step.outcome, state.Rejected) || !slices.Equal(got.Slots, step.slots) {
+		for _, s := range schema.StepsOf(e.result) {
+			if got, step := resultOfPart(r, s.ID), e.of(s.ID); got.Outcome != min(step.outcome, schema.Rejected) || !slices.Equal(got.Slots, step.slots) {
 				p.violate("P4", "gives %+v, but its step %s is %v with %v", r, s.ID, step.outcome, step.slots)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -43,7 +43,7 @@ func (p *process) checkDates(a *accepted, came time.Time) {
 	if at := time.Unix(int64(r.Accepted), 0); at.Before(came.Add(-clockTolerance-w.skipped)) || at.After(a.trueTime.Add(clockTolerance)) {
 		p.violate("time", "says that it accepted %s at %v, though that came at %v and it is now %v", a.ID, at, came, a.trueTime)
 	}
-	if r.Made != 0 && !copyHas(func(at uint32) bool { return state.Minute(at/60) == r.Made }) {
+	if r.Made != 0 && !copyHas(func(at uint32) bool { return schema.Minute(at/60) == r.Made }) {
 		p.violate("time", "says that %s was made at %d, when no copy of it was accepted", a.ID, r.Made)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/replica"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -75,7 +75,7 @@ func newEnd(p *process) *end {
 func (e *end) open(dialed *topology.Target) {
 	p := e.process
 	peer := e.peer.process.machine
-	link := replica.NewLink(auth.Key{Name: e.peer.name, Role: peer.role, Credential: state.Credential{ID: peer.key}}, dialed)
+	link := replica.NewLink(auth.Key{Name: e.peer.name, Role: peer.role, Credential: schema.Credential{ID: peer.key}}, dialed)
 	link.Silence = func() time.Duration { return p.world.now - e.arrivedAt }
 	if p.step(replica.Opened{Link: link}).Err != nil {
 		e.close()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -50,7 +51,7 @@ func (p *process) checkFinalRows(view *bayou.View) {
 			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
 				stated := l.at(c).rows()
 				match(whole, c, func(row finalRow) bool {
-					return thorough || len(stated) == 0 && row.ofFleet || slices.ContainsFunc(stated, func(r state.Row) bool { return r.ID == row.booking })
+					return thorough || len(stated) == 0 && row.ofFleet || slices.ContainsFunc(stated, func(r schema.Row) bool { return r.ID == row.booking })
 				})
 			}
 		}
@@ -81,23 +82,23 @@ func (p *process) checkFinalRows(view *bayou.View) {
 // checkDescribed checks that each change has a cause, and a kind that fits its slots.
 func (p *process) checkDescribed(changes []state.Change) {
 	for _, c := range changes {
-		empty := c.Kind == state.Lost
-		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Pending && c.Kind != state.Diverted && c.Kind != state.Cancelled && empty != (len(c.Now) == 0) {
+		empty := c.Kind == schema.Lost
+		if c.Cause == schema.CauseNone || c.Kind != schema.Archived && c.Kind != schema.Pending && c.Kind != schema.Diverted && c.Kind != schema.Cancelled && empty != (len(c.Now) == 0) {
 			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
-		} else if ended := c.Kind == state.Cancelled || c.Kind == state.Diverted; ended && state.EndOf(c.Now) > p.world.overBy() {
+		} else if ended := c.Kind == schema.Cancelled || c.Kind == schema.Diverted; ended && schema.EndOf(c.Now) > p.world.overBy() {
 			p.violate("P9", "lists %+v, which has ended, with time after %d%s%s", c, p.world.overBy(), p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
-		} else if c.Cause == state.CauseCatchingUp {
+		} else if c.Cause == schema.CauseCatchingUp {
 			p.world.tally["changes ahead of their causes"]++
 		}
 	}
 }
 
 // overBy returns the latest minute before which any replica may take time to be over, or to be archived.
-func (w *world) overBy() state.Minute {
+func (w *world) overBy() schema.Minute {
 	if len(w.skewed) > 0 || w.thief != nil {
-		return state.MinuteMax
+		return schema.MinuteMax
 	}
-	return max(state.MinuteOf(w.trueTime())+1, w.ledger.tables.Season().Before)
+	return max(schema.MinuteOf(w.trueTime())+1, w.ledger.tables.Season().Before)
 }
 
 // checkListed checks that the list of bookings has each one in the calendars just once.
@@ -167,7 +168,7 @@ func finalRows(r state.Reader, bookings []string, changes []state.Change) (rows 
 	for i := range changes {
 		if c := &changes[i]; !c.Tentative {
 			rows = append(rows, finalRow{
-				text: spellChange(c), booking: c.Booking, isChange: true, ofFleet: c.Kind == state.OutOfService,
+				text: spellChange(c), booking: c.Booking, isChange: true, ofFleet: c.Kind == schema.OutOfService,
 				read: func(r state.Reader) []string { return finalChange(r, c) },
 			})
 		}
@@ -220,9 +221,9 @@ func finalRevocations(r state.Reader) (rows []string) {
 
 // finalChange looks for a change like the given one, among those of its owner and its time.
 func finalChange(r state.Reader, like *state.Change) (rows []string) {
-	f := state.Filter{Labels: state.Labels{Owner: like.Owner}, Window: allTime}
+	f := state.Filter{Labels: schema.Labels{Owner: like.Owner}, Window: allTime}
 	if slots := slices.Concat(like.Was, like.Now); len(slots) > 0 {
-		f.Window = state.Window{Start: slots[0].Start, End: state.EndOf(slots)}
+		f.Window = schema.Window{Start: slots[0].Start, End: schema.EndOf(slots)}
 		for _, s := range slots {
 			f.Start = min(f.Start, s.Start)
 		}

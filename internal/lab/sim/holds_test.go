@@ -8,8 +8,8 @@ import (
 	"emberline/client"
 	"emberline/internal/long"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 )
 
 // Two parts of a camp that can't hear each other take the same slot, and both are told that it is covered.
@@ -47,7 +47,7 @@ func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
 				if f.err != nil {
 					t.Fatal(f.err)
 				}
-				kept, broken := f.tally["covered results kept"], f.tally["covered results broken: "+state.CauseSameSite.String()]
+				kept, broken := f.tally["covered results kept"], f.tally["covered results broken: "+schema.CauseSameSite.String()]
 				if kept != 1 || broken != 1 {
 					t.Errorf("%d covers were kept and %d broken by the same site, want one of each: %v", kept, broken, f.tally)
 				}

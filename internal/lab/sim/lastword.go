@@ -7,7 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // lastWords checks that no edit undoes one that its client made later. It goes by what the clients did.
@@ -36,7 +36,7 @@ func (x word) sightsLaterThan(y word) bool {
 type madeBy struct {
 	crew   *crew
 	number int
-	heard  []state.Line // of the copy that first answered it
+	heard  []schema.Line // of the copy that first answered it
 }
 
 // A change is one part of something that one author overwrites.
@@ -68,7 +68,7 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 	}
 	was, now := before.booking, after.booking
 	if op := w.Amend; op != nil {
-		add(op.Needs != nil, part{"slots", "released", !state.SameSlots(was.Slots, now.Slots)})
+		add(op.Needs != nil, part{"slots", "released", !schema.SameSlots(was.Slots, now.Slots)})
 		add(op.For != "", part{"owner", "", was.Owner != now.Owner})
 		add(op.Crew != nil, part{"crew", "", was.Crew != now.Crew})
 		add(op.Incident != nil, part{"incident", "", was.Incident != now.Incident})
@@ -84,9 +84,9 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 }
 
 // moment returns the first minute that an amend or a release may change.
-func (y word) moment() state.Minute {
+func (y word) moment() schema.Minute {
 	r := requestOf(y.Write)
-	made, accepted := r.Made, state.Minute(r.Accepted/60)
+	made, accepted := r.Made, schema.Minute(r.Accepted/60)
 	if i := slices.IndexFunc(r.Steps, func(s booking.Step) bool { return s.ID == y.ID }); i >= 0 {
 		r = &r.Steps[i].Request
 	}
@@ -99,10 +99,10 @@ func (y word) moment() state.Minute {
 }
 
 // holdsFrom reports whether some slots have every minute of some others, from a time on.
-func holdsFrom(slots, others []state.Slot, from state.Minute) bool {
+func holdsFrom(slots, others []schema.Slot, from schema.Minute) bool {
 	for _, o := range others {
 		for at := max(o.Start, from); at < o.End; {
-			i := slices.IndexFunc(slots, func(s state.Slot) bool { return s.Resource == o.Resource && s.Start <= at && at < s.End })
+			i := slices.IndexFunc(slots, func(s schema.Slot) bool { return s.Resource == o.Resource && s.Start <= at && at < s.End })
 			if i < 0 {
 				return false
 			}
@@ -123,7 +123,7 @@ func (lw lastWords) take(w authored, x word, before, after snapshot) error {
 		}
 		undone := slices.IndexFunc(later, func(y word) bool {
 			was, now := before.booking.Slots, after.booking.Slots
-			onlyEarlier := p.yields != "" && !state.SameSlots(was, now) && holdsFrom(was, now, y.moment()) && holdsFrom(now, was, y.moment())
+			onlyEarlier := p.yields != "" && !schema.SameSlots(was, now) && holdsFrom(was, now, y.moment()) && holdsFrom(now, was, y.moment())
 			return lw.precedes(x, y) && !onlyEarlier && !x.sightsLaterThan(y)
 		})
 		if undone >= 0 && (p.changed || len(parts) == 1) {
@@ -140,18 +140,18 @@ func (lw lastWords) precedes(x, y word) bool {
 	if first == nil || second == nil || first.crew != second.crew || first.number > second.number {
 		return false
 	}
-	return state.ClientOf(x.ID) == state.ClientOf(y.ID) || slices.Equal(requestOf(x.Write).Lines, first.heard) && first.heard != nil && y.inOrder
+	return schema.ClientOf(x.ID) == schema.ClientOf(y.ID) || slices.Equal(requestOf(x.Write).Lines, first.heard) && first.heard != nil && y.inOrder
 }
 
 // takePlacing is given each put or move that commits first under its id, and its resource before and after. A later move
 // costs a put only its position. So nothing but a put supersedes one, and one that is applied sets all that no move has.
-func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result, was, now state.Resource) error {
+func (lw lastWords) takePlacing(id string, r *booking.Request, res *schema.Result, was, now schema.Resource) error {
 	has := func(op booking.Op) bool { return lw.placed[placing{r.By.Name, now.ID, op}] }
 	sent, put := r.Resource, r.Op == booking.Put
 	switch {
-	case put && res.Cause == state.CauseSuperseded && !has(booking.Put):
+	case put && res.Cause == schema.CauseSuperseded && !has(booking.Put):
 		return fmt.Errorf("supersedes %s, though its author has made no other put of %s", id, sent.ID)
-	case res.Outcome == state.Rejected:
+	case res.Outcome == schema.Rejected:
 		return nil
 	case r.Describes && has(booking.Put) && now.At == was.At && now.Kind == was.Kind && now.InService == was.InService && now.Attributes == sent.Attributes:
 		return nil // a later put has superseded all but its attributes

@@ -5,12 +5,12 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 func TestOnlyALaterSightingMayUndoALaterMove(t *testing.T) {
 	move := func(sighted, committed uint32) word {
-		r := booking.Request{Op: booking.Move, By: state.Author{Name: "ana"}, Resource: state.Resource{ID: "T-1"}, Sighted: sighted}
+		r := booking.Request{Op: booking.Move, By: schema.Author{Name: "ana"}, Resource: schema.Resource{ID: "T-1"}, Sighted: sighted}
 		return word{accepted: &accepted{Write: &bayou.Write{Body: r.Encode()}}, at: committed}
 	}
 	for name, c := range map[string]struct {

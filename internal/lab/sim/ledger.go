@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -90,14 +91,14 @@ type entry struct {
 	id      string // empty if it was declined
 	at      time.Time
 	result  string
-	outcome state.Outcome
-	cause   state.Cause
-	breach  state.Cause
-	slots   []state.Slot
+	outcome schema.Outcome
+	cause   schema.Cause
+	breach  schema.Cause
+	slots   []schema.Slot
 	sum     uint64 // of the state after it
 
-	stated []state.Row // once they have been read
-	rowsOf string      // the result from which
+	stated []schema.Row // once they have been read
+	rowsOf string       // the result from which
 }
 
 func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
@@ -255,7 +256,7 @@ func (l *ledger) buildsOn(w, earlier *accepted) bool {
 func (l *ledger) partBuildsOn(later, r *booking.Step) bool {
 	changes := func(id string) bool {
 		s := l.tables.Standing(id)
-		mayChange := r.By.Rights >= state.Dispatcher || s.Active && s.Owner == r.By.Name
+		mayChange := r.By.Rights >= schema.Dispatcher || s.Active && s.Owner == r.By.Name
 		return id != "" && mayChange && (r.Booking == id || slices.Contains(r.Divert, id))
 	}
 	for _, id := range append(slices.Clip(later.Divert), later.Booking) {
@@ -264,17 +265,17 @@ func (l *ledger) partBuildsOn(later, r *booking.Step) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
+	return slices.ContainsFunc(later.Shown.Slots, func(s schema.Slot) bool {
 		return slices.ContainsFunc(l.tables.Claims(s.Resource, s.Window, booking.DivertMax+1), func(c state.Claim) bool { return changes(c.Booking) })
 	})
 }
 
 func hasRights(r *booking.Request) bool {
-	if r.By.Rights == state.Track {
+	if r.By.Rights == schema.Track {
 		return r.Op == booking.Move
 	}
 	least, _ := r.LeastRights()
-	return max(r.By.Rights, state.Crew) >= least
+	return max(r.By.Rights, schema.Crew) >= least
 }
 
 // mayDepend reports whether a write can have met a backlog that was put off. That begins with the commit of a
@@ -347,7 +348,7 @@ func (l *ledger) repeat(w *accepted, first bayou.CSN) string {
 
 // commit gives the next CSN to the write that an entry names.
 func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
-	var logged state.Result
+	var logged schema.Result
 	if err := logged.Decode(got.Result); err != nil {
 		return err
 	}
@@ -422,7 +423,7 @@ func (l *ledger) decide(w *accepted, at time.Time) entry {
 	e.result, _ = l.rules.Decide(l.tables, w.Write)
 	if declined := l.rules.Declines(l.tables, w.Write, e.result); declined != "" {
 		e.id, e.result = "", declined
-	} else if state.OutcomeOf(e.result) != state.Conflict {
+	} else if schema.OutcomeOf(e.result) != schema.Conflict {
 		l.first[w.ID] = w.commit
 	} else {
 		l.foreign[w.ID] = append(l.foreign[w.ID], w.commit)
@@ -433,7 +434,7 @@ func (l *ledger) decide(w *accepted, at time.Time) entry {
 
 // enter applies the next commit, and has it judged.
 func (l *ledger) enter(e entry) error {
-	var result state.Result
+	var result schema.Result
 	sent, asked := l.requests.writes[submissionOf(e.Write)], requestOf(e.Write)
 	parts := partsAsSent(sent.Write)
 	before := make([]snapshot, len(parts))
@@ -442,7 +443,7 @@ func (l *ledger) enter(e entry) error {
 	}
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
-	} else if result.Cause == state.CauseFaulty {
+	} else if result.Cause == schema.CauseFaulty {
 		return fmt.Errorf("the rules fail on %s at commit %d", e.ID, e.commit)
 	}
 	e.outcome, e.cause, e.breach, e.slots, e.sum = result.Outcome, result.Cause, result.Breach(), result.Slots(), l.tables.Sum()
@@ -451,7 +452,7 @@ func (l *ledger) enter(e entry) error {
 	l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
 	l.model.NoteFailedStep(int(result.FailedStep()))
 	if err := l.model.Commit(e.forModel(sent, &result)); err != nil {
-		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(append(targetsOf(sent.Write), sent.resource(), e.ID)...))
+		return fmt.Errorf("%w; it was committed at %d%s", err, schema.MinuteOf(e.at), l.storyOf(append(targetsOf(sent.Write), sent.resource(), e.ID)...))
 	}
 	l.count(&e, sent, before[0])
 	errs := []error{l.checkSteps(&e, &result), l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason(), l.checkUnfilled()}
@@ -460,7 +461,7 @@ func (l *ledger) enter(e entry) error {
 			continue
 		}
 		after := l.snapshot(authored{part, sent.by})
-		if !l.stolen[e.Stream] && e.of(part.ID).outcome != state.Rejected {
+		if !l.stolen[e.Stream] && e.of(part.ID).outcome != schema.Rejected {
 			errs = append(errs, l.requests.lastWords.take(authored{part, sent.by}, word{part.ID, e.accepted, result.At}, before[i], after))
 		}
 		if asked.Op == booking.Put || asked.Op == booking.Move {
@@ -472,23 +473,23 @@ func (l *ledger) enter(e entry) error {
 
 // count notes the cases of the rules that a run has come upon.
 func (l *ledger) count(e *entry, w authored, before snapshot) {
-	r, booked := requestOf(e.Write), e.outcome == state.Booked
+	r, booked := requestOf(e.Write), e.outcome == schema.Booked
 	for what, met := range map[string]bool{
-		"changes superseded":                e.cause == state.CauseSuperseded,
-		"refusals that stood":               r.Shown.Stands && e.outcome == state.Rejected,
-		"needs with no time left":           e.cause == state.CausePast,
+		"changes superseded":                e.cause == schema.CauseSuperseded,
+		"refusals that stood":               r.Shown.Stands && e.outcome == schema.Rejected,
+		"needs with no time left":           e.cause == schema.CausePast,
 		"amends that kept past time":        booked && len(r.Needs) > 0 && len(e.slots) > len(r.Needs),
 		"amends that outlived their books":  booked && w.Amend != nil && before.booking.ID == "",
 		"versions of a failed amend":        booked && r.IfVersion != "" && r.IfVersion != cmp.Or(before.booking.Version, r.Booking),
 		"bookings handed over":              booked && w.Amend != nil && r.For != "",
 		"releases that left time":           w.Release != nil && len(e.slots) > 0,
-		"requests that were filled already": e.cause == state.CauseFilled,
-		"moves superseded":                  w.Move != nil && e.cause == state.CauseSuperseded,
-		"needs over a duty limit":           e.cause == state.CauseOverLimit,
+		"requests that were filled already": e.cause == schema.CauseFilled,
+		"moves superseded":                  w.Move != nil && e.cause == schema.CauseSuperseded,
+		"needs over a duty limit":           e.cause == schema.CauseOverLimit,
 		"duty limits overridden":            booked && r.Override != "",
 		"searches from an incident alone":   booked && r.AtIncident,
-		"moves of a tracker":                r.By.Rights == state.Track && e.outcome == state.Applied,
-		"express copies declined":           e.outcome == state.Declined,
+		"moves of a tracker":                r.By.Rights == schema.Track && e.outcome == schema.Applied,
+		"express copies declined":           e.outcome == schema.Declined,
 	} {
 		if met {
 			l.tally[what]++

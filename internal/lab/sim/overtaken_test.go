@@ -15,6 +15,7 @@ import (
 	"emberline/internal/lab/model"
 	"emberline/internal/long"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -22,7 +23,7 @@ import (
 // the model, since a whole simulation seldom lets hours pass between two edits that then change places.
 type workday struct {
 	*rand.Rand
-	now      state.Minute
+	now      schema.Minute
 	rules    booking.Rules
 	tables   *state.Tables
 	model    *model.Model
@@ -43,7 +44,7 @@ type outpost struct {
 	seq       uint64
 }
 
-func (d *workday) id(by state.Author) string {
+func (d *workday) id(by schema.Author) string {
 	d.ids++
 	if d.epoch > 0 {
 		return fmt.Sprint("app", d.epoch, ".by=", by.Name, ":", d.ids)
@@ -56,8 +57,8 @@ func (d *workday) id(by state.Author) string {
 func (d *workday) needs() (needs []booking.Need) {
 	unit := func() string { return fmt.Sprint("T-", d.IntN(5)) }
 	for range 1 + d.IntN(5)/4 {
-		start := d.now - 30 + state.Minute(30*d.IntN(3))
-		n := booking.Need{Resource: unit(), Window: state.Window{Start: start, End: start + state.Minute(60+30*d.IntN(6))}}
+		start := d.now - 30 + schema.Minute(30*d.IntN(3))
+		n := booking.Need{Resource: unit(), Window: schema.Window{Start: start, End: start + schema.Minute(60+30*d.IntN(6))}}
 		if d.IntN(3) == 0 {
 			n.Else = []booking.Fallback{{Resource: unit()}}
 		}
@@ -66,10 +67,10 @@ func (d *workday) needs() (needs []booking.Need) {
 	return needs
 }
 
-func (d *workday) draw(id string, by state.Author) booking.Request {
+func (d *workday) draw(id string, by schema.Author) booking.Request {
 	r := booking.Request{Op: booking.Book, Needs: d.needs(), Keep: d.IntN(5) > 0, By: by}
 	if len(d.bookings) == 0 || d.IntN(6) == 0 {
-		if by.Rights == state.Dispatcher && len(d.bookings) > 0 {
+		if by.Rights == schema.Dispatcher && len(d.bookings) > 0 {
 			r.Divert = []string{d.bookings[len(d.bookings)-1]}
 		}
 		d.bookings, d.lastEdit[id] = append(d.bookings, id), id
@@ -80,8 +81,8 @@ func (d *workday) draw(id string, by state.Author) booking.Request {
 	case roll == 0:
 		r.Op, r.Needs, r.Keep = booking.Cancel, nil, false
 	case roll < 3:
-		r.Op, r.Needs, r.Keep, r.At = booking.Release, nil, false, state.Minute(d.IntN(2))*(d.now-60+state.Minute(d.IntN(200)))
-	case roll < 5 && by.Rights == state.Dispatcher:
+		r.Op, r.Needs, r.Keep, r.At = booking.Release, nil, false, schema.Minute(d.IntN(2))*(d.now-60+schema.Minute(d.IntN(200)))
+	case roll < 5 && by.Rights == schema.Dispatcher:
 		r.For, r.Needs = "e41", r.Needs[:d.IntN(2)]
 	case roll < 7:
 		r.Sets, r.Crew, r.Needs = booking.CrewPart, id, r.Needs[:d.IntN(2)]
@@ -99,7 +100,7 @@ func (d *workday) accept(n int, id string, r booking.Request) {
 	s.seq++
 	r.Site, r.Accepted, r.DatesTicket = fmt.Sprint("site-", n), uint32(d.now)*60, true
 	if d.epoch > 0 && (r.HasLines(booking.PastLevel) || r.Op == booking.Plan) {
-		r.Lines = []state.Line{{ID: 7, Epoch: d.epoch}}
+		r.Lines = []schema.Line{{ID: 7, Epoch: d.epoch}}
 	}
 	var rules booking.Rules
 	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(n + 1), Seq: s.seq}, ID: id}
@@ -126,7 +127,7 @@ func (d *workday) commit(w *bayou.Write) error {
 	d.rules.Tick(d.now.Time())
 	e := entry{accepted: &accepted{Write: w, commit: bayou.CSN(len(d.log) + 1)}, id: w.ID}
 	e.result, _ = d.rules.Decide(d.tables, w)
-	var res state.Result
+	var res schema.Result
 	if err := errors.Join(res.Decode(e.result), e.applyTo(d.tables)); err != nil {
 		return err
 	}
@@ -158,15 +159,15 @@ func (d *workday) commit(w *bayou.Write) error {
 }
 
 func (d *workday) run() error {
-	authors := []state.Author{{Name: "hq", Rights: state.Dispatcher}, {Name: "e41", Rights: state.Crew}, {Name: "e41", Rights: state.Crew}}
+	authors := []schema.Author{{Name: "hq", Rights: schema.Dispatcher}, {Name: "e41", Rights: schema.Crew}, {Name: "e41", Rights: schema.Crew}}
 	d.rules.Recall(func(c bayou.CSN) (id, body, result string) { return d.log[c-1].id, d.log[c-1].Body, d.log[c-1].result })
 	err := d.connect(0)
 	for n := range 5 {
-		d.accept(0, d.id(authors[0]), booking.Request{Op: booking.Put, By: authors[0], Resource: state.Resource{ID: fmt.Sprint("T-", n), Kind: "tender", InService: true}})
+		d.accept(0, d.id(authors[0]), booking.Request{Op: booking.Put, By: authors[0], Resource: schema.Resource{ID: fmt.Sprint("T-", n), Kind: "tender", InService: true}})
 	}
 	err = errors.Join(err, d.connect(0), d.connect(1), d.connect(2))
 	for i := 0; i < 24 && err == nil; i++ {
-		d.now += state.Minute(15 * d.IntN(3))
+		d.now += schema.Minute(15 * d.IntN(3))
 		by, site := authors[d.IntN(len(authors))], d.IntN(len(d.sites))
 		if d.epoch > 0 && d.IntN(3) == 0 {
 			d.epoch++
@@ -212,7 +213,7 @@ func TestTheModelAgreesOnEditsThatOvertakeEachOther(t *testing.T) {
 			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
 		}
 		for _, e := range d.log {
-			if e.cause == state.CauseSuperseded && e.outcome != state.Rejected {
+			if e.cause == schema.CauseSuperseded && e.outcome != schema.Rejected {
 				caughtUp++
 			}
 		}

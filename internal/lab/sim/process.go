@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -59,7 +60,7 @@ func startProcess(m *machine) {
 	began := w.now + w.skipped
 	p.replica = must(replica.New(replica.Config{
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
+		Credential: schema.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.HighWaterMark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysSketch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
 		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },

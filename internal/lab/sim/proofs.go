@@ -6,7 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -25,7 +25,7 @@ type readCredentials map[bayou.Credentials]*reading
 type reading struct {
 	mandate  origin.Mandate
 	err      error
-	vouchers []state.KeyID
+	vouchers []schema.KeyID
 }
 
 func (p prover) reading(shown *bayou.Credentials) *reading {
@@ -38,7 +38,7 @@ func (p prover) reading(shown *bayou.Credentials) *reading {
 	return r
 }
 
-func (p prover) Vouchers(shown *bayou.Credentials) []state.KeyID {
+func (p prover) Vouchers(shown *bayou.Credentials) []schema.KeyID {
 	return slices.Clone(p.reading(shown).vouchers)
 }
 

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -149,7 +150,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		return
 	case l.first[e.ID] == c && !overtaken:
 		p.violate("view", "can't show the receipt of %s%s", e.ID, p.storyOf(append(targetsOf(l.requests.writes[submissionOf(e.Write)].Write), e.ID)...))
-	case !had && new(state.Result).Decode(result) == nil: // it is a later copy, which the view has executed in the place of the first
+	case !had && new(schema.Result).Decode(result) == nil: // it is a later copy, which the view has executed in the place of the first
 		r.calendars = nil
 		r.overlay.Undo(step)
 		r.overlay.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(r.overlay, w))
@@ -184,7 +185,7 @@ type calendars []claim
 
 type claim struct {
 	resource string
-	state.Window
+	schema.Window
 	booking string
 }
 
@@ -213,7 +214,7 @@ func (r *plainReplay) giveWay(e *entry) {
 		r.stated[row.ID] = row
 		rivals := r.rivalsOf(&row)
 		r.calendars = slices.DeleteFunc(r.calendars, func(c claim) bool {
-			taken := slices.ContainsFunc(row.Slots, func(s state.Slot) bool { return s.Overlaps(c.Window) && fold.Same(s.Resource, c.resource) })
+			taken := slices.ContainsFunc(row.Slots, func(s schema.Slot) bool { return s.Overlaps(c.Window) && fold.Same(s.Resource, c.resource) })
 			if taken && c.booking != row.ID {
 				w.tally["bookings that gave way to a receipt"]++
 			}
@@ -226,10 +227,10 @@ func (r *plainReplay) giveWay(e *entry) {
 }
 
 // rivalsOf names the other bookings that have open time for the request which a row fills.
-func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
+func (r *plainReplay) rivalsOf(row *schema.Row) (ids []string) {
 	m := r.p.world.ledger.model
 	for _, c := range r.calendars {
-		if row.Status != state.StatusActive || r.overlay.Season().Archives(row.Slots) || c.booking == row.ID || c.End <= r.overlay.Season().Before {
+		if row.Status != schema.StatusActive || r.overlay.Season().Archives(row.Slots) || c.booking == row.ID || c.End <= r.overlay.Season().Before {
 			continue
 		}
 		other, known := r.stated[c.booking]
@@ -237,7 +238,7 @@ func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
 			other, _ = r.p.reference.Row(c.booking)
 			r.stated[c.booking] = other
 		}
-		if other.Status == state.StatusActive && (row.Request != "" || other.Request != "") && m.RequestOf(other.ID, other.Incident, other.Request) == m.RequestOf(row.ID, row.Incident, row.Request) {
+		if other.Status == schema.StatusActive && (row.Request != "" || other.Request != "") && m.RequestOf(other.ID, other.Incident, other.Request) == m.RequestOf(row.ID, row.Incident, row.Request) {
 			ids = append(ids, c.booking)
 		}
 	}
@@ -261,7 +262,7 @@ func (p *process) checkClaims(reader state.Reader) {
 		p.checkCalendar(reader, id)
 		for _, c := range reader.Claims(id, allTime, holdsCheckedMax) {
 			b, _ := reader.Booking(c.Booking)
-			if !slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.Resource == id && s.Window == c.Window }) {
+			if !slices.ContainsFunc(b.Slots, func(s schema.Slot) bool { return s.Resource == id && s.Window == c.Window }) {
 				p.violate("P8", "has %+v in the calendar of %s, but the booking is %+v", c, id, b)
 			}
 		}
@@ -274,7 +275,7 @@ func (c *crew) given(p *process, r replica.Result) {
 	case r.Commit > p.shown:
 		c.world.tally["results given early"]++
 		c.sawEarly(r.Commit)
-	case r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && slices.Contains(c.early, first):
+	case r.Commit == 0 && !r.Pending && r.Outcome != schema.Conflict && slices.Contains(c.early, first):
 		p.violate("P4", "calls %s tentative, which %s has been given as committed", r.ID, c.name)
 	default:
 		c.seen = max(c.seen, r.Commit)
@@ -313,7 +314,7 @@ func (c *crew) checkEarlyIn(p *process, reader state.Reader) {
 		for _, part := range partsAsAccepted(e.Write) {
 			id := cmp.Or(part.Booking, part.ID)
 			b, ok := reader.Booking(id)
-			if b.Cancelled && b.Made.Commit == 0 && !slices.ContainsFunc(e.rows(), func(r state.Row) bool { return r.ID == id }) {
+			if b.Cancelled && b.Made.Commit == 0 && !slices.ContainsFunc(e.rows(), func(r schema.Row) bool { return r.ID == id }) {
 				continue // the cancel has committed ahead of the book, which is still tentative here
 			}
 			if ok && b.Tentative && b.Version == part.ID && c.world.ledger.first[part.ID] == commit && !c.world.ledger.changedSince(id, commit) {

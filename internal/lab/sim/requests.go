@@ -11,7 +11,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *requests) coverable(id string) string {
 	if r.sites == nil {
 		return id
 	}
-	return strings.Replace(id, ":", state.OwnerMark+authorOf(id).Name+":", 1)
+	return strings.Replace(id, ":", schema.OwnerMark+authorOf(id).Name+":", 1)
 }
 
 // draw returns a new request, whose windows lie within so many hours.
@@ -134,7 +135,7 @@ func (r *requests) edit(w *client.Write, id, ifVersion string, hours int) {
 }
 
 // rewrites picks some edits by their ids, so that two under one id don't differ in that alone.
-func rewrites(id string) bool { return state.NameHash(id)%8 == 0 }
+func rewrites(id string) bool { return schema.NameHash(id)%8 == 0 }
 
 func (r *requests) label() string { return pick(r.chance, "", "E-41", "e-41", "H-7") }
 
@@ -192,7 +193,7 @@ func submissionOf(w *bayou.Write) sent {
 	}
 	places := request.Places()
 	for i := range places {
-		places[i].At = state.Point{}
+		places[i].At = geo.Point{}
 	}
 	request.SetPlaces(places)
 	return sent{ID: w.ID, Body: request.Encode()}

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -101,10 +102,10 @@ func (p *process) checkTicket(again, first *bayou.Write) {
 
 func (p *process) checkTerms(id string, a, b *booking.Request) {
 	if b.Op == booking.Release && b.At == 0 && b.Shown.At == 0 {
-		b.Shown.At = state.Minute(b.Accepted / 60)
+		b.Shown.At = schema.Minute(b.Accepted / 60)
 	}
-	if b.Shown.Cause == state.CauseOverLimit { // see spec/limits.md
-		b.Shown.Cause = state.CauseHeld
+	if b.Shown.Cause == schema.CauseOverLimit { // see spec/limits.md
+		b.Shown.Cause = schema.CauseHeld
 	}
 	if a.Shown.Code = b.Shown.Code; !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
 		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", id, a.Shown, a.Lines, b.Shown, b.Lines)
@@ -125,7 +126,7 @@ func (p *process) checkRecorded(s *submission, own bayou.Name, r replica.Result)
 	}
 	said, cover := api.ShownAsSent(request, request.Answer()), request.Shown.Cover.Hold
 	keeps := request.Needs != nil || request.Op == booking.Plan
-	stands := request.Keep && keeps && r.Outcome == state.Rejected && r.Cause != state.CausePast && !s.waits
+	stands := request.Keep && keeps && r.Outcome == schema.Rejected && r.Cause != schema.CausePast && !s.waits
 	switch {
 	case said == nil || string(said.Outcome) != r.Outcome.String() || !slices.Equal(r.Slots, request.Answer().Slots):
 		p.violate("P9", "answers %+v, but the write records %+v", r, said)

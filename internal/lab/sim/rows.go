@@ -8,12 +8,14 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
 // This file passes commits to the model, and holds the rows that they leave to the model's.
 
-func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
+func (e *entry) forModel(sent authored, result *schema.Result) client.Entry {
 	request := requestOf(e.Write)
 	out := client.Entry{
 		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site, Urgent: request.Pressing || request.Urgent,
@@ -22,7 +24,7 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 		Result: e.asSent(), AnswerOf: answerOf(request), Places: api.PlacesAsSent(request),
 	}
 	for _, s := range result.Steps() {
-		if step := e.of(s.ID); step.outcome == state.Booked || step.outcome == state.Applied {
+		if step := e.of(s.ID); step.outcome == schema.Booked || step.outcome == schema.Applied {
 			out.Result.Alternative, out.Result.Steps = new(int(result.Need)), append(out.Result.Steps, step.asSent())
 		}
 	}
@@ -47,33 +49,33 @@ func (e *entry) asSent() client.Result {
 		ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
 		Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
 	}
-	if r.IDFree = state.IsShutOut(e.outcome, e.cause); r.IDFree {
+	if r.IDFree = schema.IsShutOut(e.outcome, e.cause); r.IDFree {
 		r.Outcome = client.Rejected
 	}
 	return r
 }
 
 func answerOf(r *booking.Request) *client.Position {
-	if r.AnswerOf == (state.Position{}) {
+	if r.AnswerOf == (schema.Position{}) {
 		return nil
 	}
 	return &client.Position{Stream: fmt.Sprintf("%016x", r.AnswerOf.Stream), Seq: r.AnswerOf.Seq}
 }
 
 // rows returns the bookings that an entry's result states.
-func (e *entry) rows() []state.Row {
+func (e *entry) rows() []schema.Row {
 	if e.rowsOf != e.result {
 		e.rowsOf, e.stated = e.result, e.readRows()
 	}
 	return e.stated
 }
 
-func (e *entry) readRows() (rows []state.Row) {
-	var result state.Result
+func (e *entry) readRows() (rows []schema.Row) {
+	var result schema.Result
 	for _, part := range partsOfResult(e.id, e.result) {
 		must(e, result.Decode(part.Result))
 		for _, effect := range result.Effects {
-			if effect.Kind == state.PutBooking {
+			if effect.Kind == schema.PutBooking {
 				row := effect.Row(part.ID, result.By)
 				row.Slots = slices.Clone(row.Slots)
 				rows = append(rows, row)
@@ -86,7 +88,7 @@ func (e *entry) readRows() (rows []state.Row) {
 // A snapshot has the booking and the resource that a write is about.
 type snapshot struct {
 	booking  state.Booking
-	resource state.Resource
+	resource schema.Resource
 }
 
 func (l *ledger) snapshot(w authored) (s snapshot) {
@@ -118,8 +120,8 @@ func (l *ledger) checkRows(e *entry, w authored) error {
 	}
 	if want, known := l.model.Resource(w.resource()); known {
 		got, _, _ := l.tables.Resource(want.ID)
-		if got.ID != want.ID || got.Kind != want.Kind || got.InService != want.InService || !slices.Equal(got.Tags, want.Tags) || got.At != state.PointAt(want.Lat, want.Lon) ||
-			got.Attributes != state.AttributesOf(want.Attributes) {
+		if got.ID != want.ID || got.Kind != want.Kind || got.InService != want.InService || !slices.Equal(got.Tags, want.Tags) || got.At != geo.PointAt(want.Lat, want.Lon) ||
+			got.Attributes != schema.AttributesOf(want.Attributes) {
 			return fmt.Errorf("has %s leave the resource %+v, but the model has %+v", w.ID, got, want)
 		}
 	}
@@ -127,7 +129,7 @@ func (l *ledger) checkRows(e *entry, w authored) error {
 }
 
 func (l *ledger) noteOf(b state.Booking) string {
-	var result state.Result
+	var result schema.Result
 	if l.first[b.Noted] != 0 {
 		must(b, result.Decode(l.entryOf(b.Noted).result))
 	}

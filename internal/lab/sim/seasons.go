@@ -13,6 +13,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -23,7 +24,7 @@ import (
 
 // A season is what the ledger notes at an archive.
 type season struct {
-	before      state.Minute
+	before      schema.Minute
 	live        map[string]bool // by the model: the bookings that reach into open time
 	base, whole *state.Tables
 }
@@ -84,7 +85,7 @@ func (l *ledger) noteSeason() error {
 }
 
 // checkOpenTime holds a committed state that has forgotten the time before a minute to one that has not.
-func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) error {
+func (l *ledger) checkOpenTime(got, whole state.Reader, before schema.Minute) error {
 	if id, err := otherBooking(got, whole, before); err != nil {
 		return fmt.Errorf("%w%s", err, l.storyOf(id))
 	}
@@ -105,12 +106,12 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	return nil
 }
 
-func openTime(before state.Minute) state.Filter {
-	return state.Filter{Window: state.Window{Start: before, End: state.MinuteMax}}
+func openTime(before schema.Minute) state.Filter {
+	return state.Filter{Window: schema.Window{Start: before, End: schema.MinuteMax}}
 }
 
 // otherBooking returns one in open time that two states don't have alike, if there is any.
-func otherBooking(got, whole state.Reader, before state.Minute) (id string, err error) {
+func otherBooking(got, whole state.Reader, before schema.Minute) (id string, err error) {
 	bookings, _ := got.Bookings(openTime(before), state.Cursor{}, 1<<20)
 	want, _ := whole.Bookings(openTime(before), state.Cursor{}, 1<<20)
 	if reflect.DeepEqual(bookings, want) {
@@ -126,7 +127,7 @@ func otherBooking(got, whole state.Reader, before state.Minute) (id string, err 
 }
 
 // changesOf returns changes by booking and owner.
-func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]state.Change {
+func changesOf(r state.Reader, f state.Filter, before schema.Minute) map[string]state.Change {
 	list := r.Changes(f, before, state.Cursor{}, 1<<20).Changes
 	byKey := make(map[string]state.Change, len(list))
 	for _, c := range list {
@@ -162,7 +163,7 @@ func (p *process) checkAgainstWholeLog() {
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, result := view.Execution(i)
-		undecided := causeOf(result) == state.CauseForgotten
+		undecided := causeOf(result) == schema.CauseForgotten
 		if undecided && !slices.ContainsFunc(partsAsAccepted(w), p.namesForgotten) {
 			p.violate("P6", "leaves %s to the primary, though it names nothing that is forgotten%s", w.ID, p.storyOf(w.ID))
 		}
@@ -179,7 +180,7 @@ func (p *process) checkAgainstWholeLog() {
 		if undecided {
 			decided = result // it is pending, and must change no booking
 			p.world.tally["writes that only a voter can decide"]++
-		} else if state.OutcomeOf(result) == state.Declined && lacks(w.ID) {
+		} else if schema.OutcomeOf(result) == schema.Declined && lacks(w.ID) {
 			decided = result // an express copy that only a voter knows for a retry, and whose ordinary copy will bring its answer
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, decided)
@@ -204,8 +205,8 @@ func (p *process) checkAgainstWholeLog() {
 		if named, _ := voter.Row(c.Request); lacks(c.Request) && len(c.Now) == 0 && named.Request != "" && named.Request == wanted[key].Request {
 			c.Request = named.Request // a refused book has named its request by a forgotten booking, which only a voter can follow
 		}
-		if b, _ := voter.Booking(c.Booking); c.Kind == state.Archived && forgotten[c.Booking] {
-			if b.Owner == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Now) {
+		if b, _ := voter.Booking(c.Booking); c.Kind == schema.Archived && forgotten[c.Booking] {
+			if b.Owner == c.Owner && schema.EndOf(b.Slots) > before && !schema.SameSlots(b.Slots, c.Now) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
 			p.world.tally["changes that a camp can't describe"]++
@@ -221,8 +222,8 @@ func (p *process) namesForgotten(s booking.Step) bool {
 	return s.Number != "" && base.Forgot(s.Number) != state.No || s.Booking != "" && (base.Forgot(s.Booking) != state.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != state.No)
 }
 
-func causeOf(result string) state.Cause {
-	var r state.Result
+func causeOf(result string) schema.Cause {
+	var r schema.Result
 	must(result, r.Decode(result))
 	return r.Cause
 }

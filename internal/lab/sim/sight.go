@@ -11,7 +11,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // A sight is what a replica's view had when it accepted a write, or gave a mark.
@@ -119,8 +119,8 @@ func (s sight) forModel(l *ledger) model.Sight {
 // revivedBefore reports whether a tentative write ahead of an edit in the view has given slots to the same booking.
 func (p *process) revivedBefore(edit *bayou.Write, id string) bool {
 	view := p.log().View()
-	var res state.Result
-	gives := func(part state.StepResult) bool {
+	var res schema.Result
+	gives := func(part schema.StepResult) bool {
 		return res.Decode(part.Result) == nil && res.Booking() == id && len(res.Slots()) > 0
 	}
 	for i := range view.Len() {

@@ -5,19 +5,19 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // If the sight said otherwise, the model would take an edit in such a view to replace an answer that was never open there.
 func TestASightOfOnlyAWaitingExpressCopyLacksItsAnswer(t *testing.T) {
 	const ordinaryStream, expressStream, retryStream, expressCommit = 1, 2, 3, 10
-	request := booking.Request{Op: booking.Cancel, Booking: "e41:1", By: state.Author{Name: "bo"}}
+	request := booking.Request{Op: booking.Cancel, Booking: "e41:1", By: schema.Author{Name: "bo"}}
 	copyIn := func(s bayou.Stream, r *booking.Request) *accepted {
 		return &accepted{Write: &bayou.Write{Name: bayou.Name{Stream: s, Seq: 1}, ID: "e41:2", Body: r.Encode()}}
 	}
 	ordinary := copyIn(ordinaryStream, &request)
 	express := copyIn(expressStream, request.Express(ordinary.Name, ""))
-	request.AnswerOf = state.Position{Stream: ordinaryStream, Seq: 1}
+	request.AnswerOf = schema.Position{Stream: ordinaryStream, Seq: 1}
 	retry := copyIn(retryStream, &request)
 	express.commit, ordinary.commit, ordinary.sharers = expressCommit, expressCommit+1, []*accepted{express, retry}
 	l := &ledger{writes: map[bayou.Name]*accepted{ordinary.Name: ordinary, express.Name: express, retry.Name: retry}}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"emberline/internal/long"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
@@ -163,7 +163,7 @@ func TestSeedsWithOwners(t *testing.T) {
 		t.Errorf("%s\nfor a trace: emberlab sim --owners [--holds] --from %d --seeds 1", r.Violation, r.Seed)
 	}
 	wanted := []string{"changes acknowledged"}
-	for kind := state.Moved; kind < state.Archived; kind++ { // which takes an archive
+	for kind := schema.Moved; kind < schema.Archived; kind++ { // which takes an archive
 		wanted = append(wanted, "changes told: "+kind.String())
 	}
 	for _, what := range wanted {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"emberline/internal/bayou"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -31,9 +32,9 @@ func (p *process) replaySketch(s *submission, after bayou.Name) {
 		if _, taken := plain.Lookup(w.ID); taken || request.Answer().Pending {
 			continue
 		}
-		var result state.Result
+		var result schema.Result
 		err := result.Decode(plain.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, p.decide(plain, w)))
-		if err != nil || request.Op.IsStep() && !state.SameSlots(request.Answer().Slots, result.Slots()) {
+		if err != nil || request.Op.IsStep() && !schema.SameSlots(request.Answer().Slots, result.Slots()) {
 			p.violate("view", "records %+v for %s from a sketch, but a replay gives %v", request.Answer(), w.ID, result.Slots())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -35,7 +36,7 @@ func (w *world) startSquatters(named bool) {
 func (w *world) squat() sent {
 	o := pick(w.chance, w.squatted...)
 	id := o.idOf(o.counter + w.IntN(4))
-	w.requests.reused[id] = state.NamedOwner(id) == "" // which would excuse its owner's 409 or conflict
+	w.requests.reused[id] = schema.NamedOwner(id) == "" // which would excuse its owner's 409 or conflict
 	return w.requests.draw(id, hoursContested)
 }
 
@@ -46,21 +47,21 @@ func (l *ledger) isForeign(sub sent) bool {
 
 // squats reports whether a request's id says that it is another name's.
 func squats(sub sent) bool {
-	return state.NamesAnother(sub.ID, booking.AuthorOf(sub.Body).Name)
+	return schema.NamesAnother(sub.ID, booking.AuthorOf(sub.Body).Name)
 }
 
 // tentatively are tables in which, as in an overlay, every write takes its id unless that names another.
 type tentatively struct{ *state.Tables }
 
-func (tentatively) IsForeign(id, by string) bool { return state.NamesAnother(id, by) }
+func (tentatively) IsForeign(id, by string) bool { return schema.NamesAnother(id, by) }
 
-func (tentatively) ShutsOut(state.Credential) bool { return false }
+func (tentatively) ShutsOut(schema.Credential) bool { return false }
 
 // turnedAwayAt returns the first commit at which a name's write has lost an id and left it free, if a replica shows that.
 func (p *process) turnedAwayAt(id, by string) bayou.CSN {
 	for _, c := range p.world.ledger.foreign[id] {
 		e := p.world.ledger.at(c)
-		if c <= p.shown && requestOf(e.Write).By.Name == by && e.of(id).cause == state.CauseForeignID {
+		if c <= p.shown && requestOf(e.Write).By.Name == by && e.of(id).cause == schema.CauseForeignID {
 			return c
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -21,7 +22,7 @@ func TestASecondCopyOfABookThatWasTurnedAwayIsListedWhileItWaits(t *testing.T) {
 		camp := f.camps()[0]
 		laptop := f.laptopsOf(camp)[0]
 		book := &client.Book{Needs: []client.Need{{Resource: f.traffic.Fleet()[1].PutResource.ID, Start: epoch, End: epoch.Add(time.Hour)}}}
-		send := func(m *machine, name string, w client.Write, want state.Outcome) {
+		send := func(m *machine, name string, w client.Write, want schema.Outcome) {
 			var results []replica.Result
 			sub := f.requests.private(client.Author{Name: name, Rights: "crew", Issued: epoch}, &w)
 			must(w, m.process.submit(session.Session{}, []sent{sub}, wishes{}, func(_ *submission, r []replica.Result) { results = r }))
@@ -33,11 +34,11 @@ func TestASecondCopyOfABookThatWasTurnedAwayIsListedWhileItWaits(t *testing.T) {
 		for _, m := range f.machines {
 			f.cuts[[2]*machine{laptop, m}], f.cuts[[2]*machine{m, laptop}] = forever, forever
 		}
-		send(f.voters()[0], "squatter", client.Write{ID: "tablet.x:1", Cancel: &client.Cancel{Booking: "none"}}, state.Applied)
-		send(camp.server, "other", client.Write{ID: "other:1", Book: book}, state.Booked)
-		send(camp.server, "owner", client.Write{ID: id, Book: book}, state.Rejected)
-		send(camp.server, "other", client.Write{ID: "other:2", Cancel: &client.Cancel{Booking: "other:1"}}, state.Applied)
-		send(laptop, "owner", client.Write{ID: id, Book: book}, state.Booked)
+		send(f.voters()[0], "squatter", client.Write{ID: "tablet.x:1", Cancel: &client.Cancel{Booking: "none"}}, schema.Applied)
+		send(camp.server, "other", client.Write{ID: "other:1", Book: book}, schema.Booked)
+		send(camp.server, "owner", client.Write{ID: id, Book: book}, schema.Rejected)
+		send(camp.server, "other", client.Write{ID: "other:2", Cancel: &client.Cancel{Booking: "other:1"}}, schema.Applied)
+		send(laptop, "owner", client.Write{ID: id, Book: book}, schema.Booked)
 
 		camp.cut(0)
 		f.until("the first copy to be turned away", time.Minute, func() bool { c := f.ledger.first["other:2"]; return c != 0 && camp.server.process.shown >= c })
@@ -54,8 +55,8 @@ func TestASecondCopyOfABookThatWasTurnedAwayIsListedWhileItWaits(t *testing.T) {
 		if len(b.Slots) == 0 || len(f.ledger.foreign[id]) != 1 {
 			t.Fatalf("setup: the laptop shows %+v, after the commits %v", b, f.ledger.foreign[id])
 		}
-		listed := allChanges(reader, state.Filter{Labels: state.Labels{Owner: "owner"}, Window: allTime})
-		if !slices.ContainsFunc(listed, func(c state.Change) bool { return c.Booking == id && state.SameSlots(c.Now, b.Slots) }) {
+		listed := allChanges(reader, state.Filter{Labels: schema.Labels{Owner: "owner"}, Window: allTime})
+		if !slices.ContainsFunc(listed, func(c state.Change) bool { return c.Booking == id && schema.SameSlots(c.Now, b.Slots) }) {
 			t.Errorf("the crew was answered rejected, the laptop shows %+v, and lists only %+v", b, listed)
 		}
 	})

@@ -9,7 +9,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // Most judges treat each step of a plan as a write of its own. They call those its parts, and any other write is its own only part.
@@ -35,11 +35,11 @@ func partsAsAccepted(w *bayou.Write) []booking.Step {
 }
 
 // partsOfResult returns those of a result.
-func partsOfResult(id, result string) []state.StepResult {
-	if steps := state.StepsOf(result); steps != nil {
+func partsOfResult(id, result string) []schema.StepResult {
+	if steps := schema.StepsOf(result); steps != nil {
 		return steps
 	}
-	return []state.StepResult{{ID: id, Result: result}}
+	return []schema.StepResult{{ID: id, Result: result}}
 }
 
 // targetsOf returns the bookings that a write makes or edits.
@@ -54,9 +54,9 @@ func targetsOf(w *client.Write) (ids []string) {
 
 // of returns the entry as it is for one of its ids. That of a step has the plan's write.
 func (e *entry) of(id string) *entry {
-	for _, s := range state.StepsOf(e.result) {
+	for _, s := range schema.StepsOf(e.result) {
 		if s.ID == id {
-			var r state.Result
+			var r schema.Result
 			step := must(*e, r.Decode(s.Result))
 			step.id, step.result, step.outcome, step.cause, step.slots = id, s.Result, r.Outcome, r.Cause, r.Slots()
 			return &step
@@ -70,19 +70,19 @@ func (l *ledger) entryOf(id string) *entry { return l.at(l.first[id]).of(id) }
 
 // enterSteps notes the ids that the steps of a commit have taken, or lost and left free.
 func (l *ledger) enterSteps(e *entry) {
-	for _, s := range state.StepsOf(e.result) {
-		if l.first[s.ID] == 0 && state.OutcomeOf(s.Result).Repeats() {
+	for _, s := range schema.StepsOf(e.result) {
+		if l.first[s.ID] == 0 && schema.OutcomeOf(s.Result).Repeats() {
 			l.foreign[s.ID] = append(l.foreign[s.ID], e.commit)
 		} else if l.first[s.ID] == 0 {
 			l.first[s.ID] = e.commit
-		} else if state.OutcomeOf(s.Result) == state.Conflict {
+		} else if schema.OutcomeOf(s.Result) == schema.Conflict {
 			l.lostSteps[s.ID] = true
 		}
 	}
 }
 
 // checkSteps holds the results of all a plan's steps to the model's. That has seen only those which took effect.
-func (l *ledger) checkSteps(e *entry, result *state.Result) error {
+func (l *ledger) checkSteps(e *entry, result *schema.Result) error {
 	got, want := result.Steps(), l.model.Steps()
 	if len(got) != len(want) {
 		return fmt.Errorf("gives %s results for %d of its %d steps", e.ID, len(got), len(want))
@@ -96,10 +96,10 @@ func (l *ledger) checkSteps(e *entry, result *state.Result) error {
 	if r := requestOf(e.Write); r.Op == booking.Plan {
 		shown, wasShown := r.ShownAlternative(func(s *booking.Step) *booking.Shown { return &s.Shown })
 		l.tally[fmt.Sprint("plans ", e.outcome)]++
-		l.tally["plans that took another alternative than was shown"] += count(wasShown && e.outcome == state.Applied && shown != int(result.Need))
-		l.tally["plans that were shown and then lost"] += count(wasShown && e.outcome == state.Rejected)
-		l.tally["plans with no condition met"] += count(e.cause == state.CauseUnmet)
-		l.tally["plans that lacked the id of a step"] += count(e.cause == state.CauseIDTaken)
+		l.tally["plans that took another alternative than was shown"] += count(wasShown && e.outcome == schema.Applied && shown != int(result.Need))
+		l.tally["plans that were shown and then lost"] += count(wasShown && e.outcome == schema.Rejected)
+		l.tally["plans with no condition met"] += count(e.cause == schema.CauseUnmet)
+		l.tally["plans that lacked the id of a step"] += count(e.cause == schema.CauseIDTaken)
 		l.tally["plans retried with a ticket"] += count(r.Ticketed)
 	}
 	return nil

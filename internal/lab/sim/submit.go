@@ -9,8 +9,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -113,7 +113,7 @@ func (p *process) refuse(s *submission, err error) {
 func (p *process) mayNotEdit(r *booking.Request, id string) bool {
 	standing := p.log().View().Tentative().Standing(id)
 	edits := r.Booking == id || slices.ContainsFunc(r.Steps, func(s booking.Step) bool { return s.Booking == id })
-	return edits && r.By.Rights < state.Dispatcher && standing.Taken && standing.Owner != r.By.Name
+	return edits && r.By.Rights < schema.Dispatcher && standing.Taken && standing.Owner != r.By.Name
 }
 
 // acceptedAfter returns the writes in the tail that go beyond these places in a replica's own two streams.
@@ -143,7 +143,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		for _, r := range partsAsAccepted(w) {
 			if a.saw.lost = false; r.Op == booking.Amend && r.Keep && r.Answer().Known {
 				first := (&entry{result: p.firstResult(r.Booking)}).of(r.Booking).result
-				a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected && !p.revivedBefore(w, r.Booking)
+				a.saw.lost = first != "" && schema.OutcomeOf(first) == schema.Rejected && !p.revivedBefore(w, r.Booking)
 			}
 			a.saw.anothers = r.OfAnother && (i < len(writes)-1 || log.View().Tentative().Standing(r.Booking).Owner != r.By.Name)
 			a.saw.steps = append(a.saw.steps, model.StepSight{Lost: a.saw.lost, Anothers: a.saw.anothers, AnswerOf: answerOf(&r.Request)})
@@ -207,7 +207,7 @@ func (p *process) acknowledge(s *submission) {
 		} else {
 			p.checkAnswer(s.subs[i], s.copies[i], r)
 		}
-		if r.Outcome != state.Conflict {
+		if r.Outcome != schema.Conflict {
 			p.checkRecorded(s, s.copies[i], r)
 		}
 	}
@@ -220,5 +220,5 @@ func (p *process) acknowledge(s *submission) {
 func (p *process) mayStand(s *submission, i int, r replica.Result) bool {
 	l := p.world.ledger
 	first, own := l.first[r.ID], l.writes[s.copies[i]].commit
-	return p.machine.role != wire.Voter && r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && s.shown < first && first <= p.shown && (own == 0 || own > p.shown)
+	return p.machine.role != wire.Voter && r.Commit == 0 && !r.Pending && r.Outcome != schema.Conflict && s.shown < first && first <= p.shown && (own == 0 || own > p.shown)
 }

@@ -6,8 +6,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 )
 
 // toldMax bounds the results that a listener follows.
@@ -27,7 +27,7 @@ func (p *process) noteTold(r replica.Result) {
 		l.told = map[string]replica.Result{}
 	}
 	_, followed := l.told[r.ID]
-	if !r.Pending && r.Commit == 0 && r.Outcome != state.Conflict && (followed || len(l.told) < toldMax) {
+	if !r.Pending && r.Commit == 0 && r.Outcome != schema.Conflict && (followed || len(l.told) < toldMax) {
 		l.told[r.ID] = r
 	}
 	for _, step := range r.Steps {

@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/api"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -66,7 +67,7 @@ func (l *ledger) checkUnfilled() error {
 }
 
 func (l *ledger) listsAsModel(r state.Reader) error {
-	want := l.model.Unfilled(state.Minute(noTimeHasPassed).Time())
+	want := l.model.Unfilled(schema.Minute(noTimeHasPassed).Time())
 	l.tally["unfilled requests judged"] += len(want)
 	return otherRequest(unfilledOf(r, state.UnfilledFilter{}, 3+len(want)/3), want, l.storyOf)
 }
@@ -97,7 +98,7 @@ func (w *world) checkRecord() {
 	l, histories := w.ledger, map[string][]uint64{}
 	for _, e := range l.entries {
 		for _, part := range partsAsSent(l.requests.writes[submissionOf(e.Write)].Write) {
-			if e.of(part.ID).outcome >= state.Duplicate || part.Seen != nil || part.Told != nil {
+			if e.of(part.ID).outcome >= schema.Duplicate || part.Seen != nil || part.Told != nil {
 				continue
 			}
 			named := []string{targetOf(part)}

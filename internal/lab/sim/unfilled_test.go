@@ -10,6 +10,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/long"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -33,9 +34,9 @@ func (d *workday) vary(id string, r booking.Request) (string, booking.Request) {
 		return id, r
 	}
 	r.Incident, r.Number = incident, [...]string{"", "E-1", d.bookings[max(0, len(d.bookings)-2-d.IntN(2))]}[d.IntN(3)]
-	if r.By.Rights == state.Dispatcher && d.IntN(2) == 0 {
+	if r.By.Rights == schema.Dispatcher && d.IntN(2) == 0 {
 		r.For, r.Divert = "e41", nil
-	} else if r.By.Rights == state.Dispatcher && len(d.bookings) > 1 {
+	} else if r.By.Rights == schema.Dispatcher && len(d.bookings) > 1 {
 		victim := d.bookings[max(0, len(d.bookings)-2-d.IntN(2))]
 		if row, _ := d.sites[d.IntN(len(d.sites))].view.Row(victim); len(row.Slots) > 0 {
 			r.Number, r.Divert, r.Needs[0].Resource = "", []string{victim}, row.Slots[0].Resource
@@ -45,7 +46,7 @@ func (d *workday) vary(id string, r booking.Request) (string, booking.Request) {
 }
 
 func (d *workday) checkUnfilled() error {
-	want := d.model.Unfilled(state.Minute(noTimeHasPassed).Time())
+	want := d.model.Unfilled(schema.Minute(noTimeHasPassed).Time())
 	return otherRequest(unfilledOf(d.tables, state.UnfilledFilter{}, 3), want, func(...string) string { return "" })
 }
 
@@ -64,7 +65,7 @@ func playRequests(t *testing.T, epoch uint64, reached ...client.Cause) {
 		if err := d.run(); err != nil {
 			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
 		}
-		for _, u := range d.model.Unfilled(state.Minute(noTimeHasPassed).Time()) {
+		for _, u := range d.model.Unfilled(schema.Minute(noTimeHasPassed).Time()) {
 			listed[u.Cause]++
 		}
 	}

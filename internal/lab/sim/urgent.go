@@ -6,7 +6,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -61,7 +61,7 @@ func (l *ledger) checkDeclined(e *entry) error {
 		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool { return mayFree(requestOf(t.Write)) })
 	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
-	if e.outcome == state.Declined && (!e.urgent || l.answererOf(e.Write).commit != 0 || !slices.ContainsFunc(e.after, toCome)) {
+	if e.outcome == schema.Declined && (!e.urgent || l.answererOf(e.Write).commit != 0 || !slices.ContainsFunc(e.after, toCome)) {
 		return fmt.Errorf("declines %s at commit %d, though nothing that it has passed could help it", e.ID, e.commit)
 	}
 	return nil

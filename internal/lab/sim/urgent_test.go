@@ -9,8 +9,8 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/long"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
 	"emberline/internal/session"
-	"emberline/internal/state"
 )
 
 // An urgent book has reached the primary, and the cancel that frees its slot is behind a long backlog. Then the link goes again.
@@ -69,7 +69,7 @@ func TestAnUrgentBookThatWasDeclinedCommitsAfterItsCancel(t *testing.T) {
 				}
 				f.camps()[0].cut(0)
 				f.until("its commit", 3*time.Minute, func() bool { return f.ledger.first["crew:3"] != 0 })
-				if got := f.ledger.at(f.ledger.first["crew:3"]).outcome; got != state.Booked {
+				if got := f.ledger.at(f.ledger.first["crew:3"]).outcome; got != schema.Booked {
 					t.Errorf("it is %v", got)
 				}
 			})
@@ -90,7 +90,7 @@ func TestAnUrgentBookThatWasDeclinedCanBeSentAgainOnceItsCampIsLost(t *testing.T
 		if f.settle(); f.err != nil {
 			t.Fatal(f.err)
 		}
-		if c := f.ledger.first["crew:3"]; c == 0 || f.ledger.at(c).outcome != state.Rejected || f.tally["express copies declined"] != 1 {
+		if c := f.ledger.first["crew:3"]; c == 0 || f.ledger.at(c).outcome != schema.Rejected || f.tally["express copies declined"] != 1 {
 			t.Errorf("without its cancel, the book has come to%s", f.ledger.storyOf("crew:3"))
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -88,8 +89,8 @@ type plainReplay struct {
 	previous     *bayou.Write // the latest of the steps without a receipt
 	sinceReceipt *bayou.Write // the same for those after the last receipt
 	lastReceipt  bayou.CSN
-	calendars    calendars            // as the receipts leave them, for as long as there has been nothing else
-	stated       map[string]state.Row // of the bookings in those
+	calendars    calendars             // as the receipts leave them, for as long as there has been nothing else
+	stated       map[string]schema.Row // of the bookings in those
 }
 
 func (p *process) newPlainReplay() *plainReplay {
@@ -106,7 +107,7 @@ func (p *process) newPlainReplay() *plainReplay {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
-		r.Reader, r.calendars, r.stated = r.overlay, calendarsOf(p.reference), map[string]state.Row{}
+		r.Reader, r.calendars, r.stated = r.overlay, calendarsOf(p.reference), map[string]schema.Row{}
 	}
 	return r
 }
@@ -114,7 +115,7 @@ func (p *process) newPlainReplay() *plainReplay {
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
 // a revocation, of a breach, or of what a later write under an id has lost. And a write may replace the answers of commits that are still to come.
 func (p *process) needsOverlay(w *bayou.Write, result string) bool {
-	if state.OutcomeOf(result) == state.Declined {
+	if schema.OutcomeOf(result) == schema.Declined {
 		return true // only a view leaves out an express copy
 	}
 	parts := partsAsAccepted(w)
@@ -128,16 +129,16 @@ func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 
 func (p *process) partNeedsOverlay(r *booking.Step, result string) bool {
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
-	var res state.Result
-	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
-	if r.Op == booking.Book && state.OutcomeOf(result).Repeats() && r.Answer().Known {
+	var res schema.Result
+	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !schema.SameSlots(res.Slots(), r.Shown.Slots))
+	if r.Op == booking.Book && schema.OutcomeOf(result).Repeats() && r.Answer().Known {
 		return true // only a commit compares its answer with the first copy's result
-	} else if r.Op == booking.Seen && state.OutcomeOf(result).Repeats() {
+	} else if r.Op == booking.Seen && schema.OutcomeOf(result).Repeats() {
 		return true // only a commit knows that it is no different write, and so leaves its marks out
-	} else if r.Made > state.Minute(r.Accepted/60) {
+	} else if r.Made > schema.Minute(r.Accepted/60) {
 		return true // only a commit finds that the clock in its ticket was fast
 	}
-	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && state.OutcomeOf(result).Repeats() ||
+	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && schema.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
@@ -203,7 +204,7 @@ func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 
 // visible spells out all of a result that doesn't depend on whether it is final.
 func visible(result string) string {
-	var r state.Result
+	var r schema.Result
 	if r.Decode(result) != nil {
 		return result
 	}
@@ -216,12 +217,12 @@ func visible(result string) string {
 
 // looksTheSame compares what visible spells out.
 func looksTheSame(result, other string) bool {
-	var a, b state.Result
+	var a, b schema.Result
 	if a.Decode(result) != nil || b.Decode(other) != nil {
 		return result == other
 	}
 	return a.Outcome == b.Outcome && a.Cause == b.Cause && a.Need == b.Need && a.By == b.By && slices.Equal(a.Slots(), b.Slots()) &&
-		slices.EqualFunc(a.Steps(), b.Steps(), func(a, b state.StepResult) bool { return looksTheSame(a.Result, b.Result) })
+		slices.EqualFunc(a.Steps(), b.Steps(), func(a, b schema.StepResult) bool { return looksTheSame(a.Result, b.Result) })
 }
 
 // firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.
@@ -242,7 +243,7 @@ func whileTentative(w *bayou.Write, result string) string {
 	if booking.OpOf(w.Body) != booking.Archive {
 		return result
 	}
-	var r state.Result
+	var r schema.Result
 	must(w, r.Decode(result))
 	r.Effects = nil
 	return r.Encode()

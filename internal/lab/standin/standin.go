@@ -19,6 +19,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -70,7 +71,7 @@ type Site struct {
 	witness   bool
 
 	desk   *desk // which guards the next three
-	author state.Author
+	author schema.Author
 	view   *state.Overlay
 	signer *origin.Signer
 

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -57,7 +58,7 @@ func (s *Site) Accept(writes []client.Write, absence time.Duration) error {
 		second := began.Add(absence / time.Duration(len(writes)) * time.Duration(i-i%signedRun)).Unix()
 		r.By, r.Site, r.Accepted = s.author, s.Name, uint32(second)
 		if r.DrawSecret(d.tables, d.random); r.Op.IsEdit() {
-			r.Lines = []state.Line{{ID: state.LineID(uint64(stream), 1), Epoch: 1}}
+			r.Lines = []schema.Line{{ID: schema.LineID(uint64(stream), 1), Epoch: 1}}
 		}
 		name := bayou.Name{Stream: stream, Seq: uint64(len(before) + i + 1)}
 		result, _ := d.rules.Offer(s.view, name, w.ID, &r, booking.Setting{Reach: booking.CutOff, Committed: d.tables})

@@ -10,7 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/trust"
 )
 
@@ -24,8 +24,8 @@ type Notary struct {
 type credentials struct {
 	Notary
 	Nonce   uint64
-	Author  state.Author
-	Sources []state.KeyID `json:",omitempty"`
+	Author  schema.Author
+	Sources []schema.KeyID `json:",omitempty"`
 }
 
 func (p credentials) about(s bayou.Stream) *bayou.Credentials {
@@ -38,7 +38,7 @@ func (n Notary) Stream(nonce uint64) bayou.Stream {
 	return bayou.Stream(binary.BigEndian.Uint64(sum[:]))
 }
 
-func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.Credentials, error) {
+func (n Notary) Warrant(own origin.Own, bearer schema.Author, _ string) (*bayou.Credentials, error) {
 	n.Voter = false
 	return credentials{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
@@ -49,7 +49,7 @@ func (n Notary) Transfer(own origin.Own, from *bayou.Credentials) *bayou.Credent
 	return p
 }
 
-func (n Notary) Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Credentials {
+func (n Notary) Vouch(s bayou.Stream, sources ...schema.KeyID) *bayou.Credentials {
 	return credentials{Notary: n, Sources: sources}.about(s)
 }
 
@@ -57,12 +57,12 @@ func (n Notary) Sign(chain bayou.Digest) bayou.Signature {
 	return sha512.Sum512(append(chain[:], n.Name...))
 }
 
-func (Notary) Vouchers(shown *bayou.Credentials) []state.KeyID {
+func (Notary) Vouchers(shown *bayou.Credentials) []schema.KeyID {
 	var p credentials
 	if json.Unmarshal([]byte(shown.Text), &p) != nil || !p.Voter {
 		return nil
 	}
-	return append([]state.KeyID{trust.KeyIDOf([]byte(p.Name))}, p.Sources...)
+	return append([]schema.KeyID{trust.KeyIDOf([]byte(p.Name))}, p.Sources...)
 }
 
 func (Notary) Examine(shown *bayou.Credentials) (origin.Mandate, error) {

@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/changes"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes the fields of requests that level 1 lacked. In an old carried file they are
@@ -16,7 +16,7 @@ type addedHead struct {
 	keep, skipHold, urgent, noted, forAnother bool
 	pressing, numbered, sighted               bool
 	diverts                                   uint8
-	sets                                      state.Parts
+	sets                                      schema.Parts
 	copy                                      copyHead
 }
 
@@ -70,13 +70,13 @@ type markHead struct {
 func spellMarkHead(m *model, h markHead) markHead {
 	return markHead{
 		own: m.bit(h.own), readHere: m.bit(h.readHere), readElsewhere: m.bit(h.readElsewhere), forgotten: m.bit(h.forgotten), outages: m.bit(h.outages),
-		labelled: m.bit(h.labelled), slots: small(m, h.slots, state.SlotsMax), replaces: spellScopeHead(m, h.replaces),
+		labelled: m.bit(h.labelled), slots: small(m, h.slots, schema.SlotsMax), replaces: spellScopeHead(m, h.replaces),
 	}
 }
 
 func (m *writeModel) marks(from *sender) {
 	r, here := &m.request, uint64(m.lastStream.key)
-	author := state.NameHash(r.By.Name)
+	author := schema.NameHash(r.By.Name)
 	r.Marks = resize(r.Marks, m.count(colMark, len(r.Marks), booking.MarksMax))
 	for i, given := range r.Marks {
 		h := m.markHeads.code(m.model, colMark, markHead{

@@ -1,6 +1,8 @@
 package column
 
-import "emberline/internal/state"
+import (
+	"emberline/internal/schema"
+)
 
 // This file codes the attributes of results, from link version 4 on. Few combinations occur, apart from some values that are coded by themselves.
 
@@ -15,34 +17,34 @@ func spellAttributesHead(m *model, h attributesHead) attributesHead {
 }
 
 // attributesHeadOf returns a head that is good until the next use of m.scratch.
-func (m *entryModel) attributesHeadOf(attributes string, w *state.Want) attributesHead {
+func (m *entryModel) attributesHeadOf(attributes string, w *schema.Want) attributesHead {
 	b, cut := m.scratch[:0], false
-	for in := state.ReadRow(attributes); in.Rest() != ""; {
+	for in := schema.ReadRow(attributes); in.Rest() != ""; {
 		tag, value := in.Byte(), in.Text()
-		if tag == state.TagPlaces && !arePlaces(value, w) {
+		if tag == schema.TagPlaces && !arePlaces(value, w) {
 			return attributesHead{text: attributes}
-		} else if tag == state.TagPlaces || tag == state.TagBooking {
+		} else if tag == schema.TagPlaces || tag == schema.TagBooking {
 			value, cut = "", true
 		}
-		b = state.AppendAttribute(b, tag, value)
+		b = schema.AppendAttribute(b, tag, value)
 	}
 	m.scratch = b
 	return attributesHead{frozen(b), cut}
 }
 
-var noWant state.Want
+var noWant schema.Want
 
 func (m *entryModel) resultAttributes(from *sender) {
 	r, w := &m.result, &noWant
 	for i := range r.Effects {
-		if e := &r.Effects[i]; e.Kind == state.PutWant {
+		if e := &r.Effects[i]; e.Kind == schema.PutWant {
 			w = &e.Want
 		}
 	}
 	var h attributesHead
-	var given state.RowReader
+	var given schema.RowReader
 	if !m.decoding {
-		h, given = m.attributesHeadOf(r.Attributes, w), state.ReadRow(r.Attributes)
+		h, given = m.attributesHeadOf(r.Attributes, w), schema.ReadRow(r.Attributes)
 	}
 	col := colAttributes.by(int(r.Outcome)<<2 | oneIf(len(r.Effects) > 0)<<1 | oneIf(w != &noWant))
 	if h = m.attributeHeads.code(m.model, col, h, nil, spellAttributesHead).key; !h.cut {
@@ -50,20 +52,20 @@ func (m *entryModel) resultAttributes(from *sender) {
 		return
 	}
 	b := m.scratch[:0]
-	for in := state.ReadRow(m.repeat(h.text)); in.Rest() != "" && m.err == nil; {
+	for in := schema.ReadRow(m.repeat(h.text)); in.Rest() != "" && m.err == nil; {
 		var start int
 		tag, kept := in.Byte(), in.Text()
 		_, value := given.Byte(), given.Text()
-		switch b, start = state.BeginText(append(b, tag)); tag {
-		case state.TagPlaces:
+		switch b, start = schema.BeginText(append(b, tag)); tag {
+		case schema.TagPlaces:
 			m.expand(len(w.Asked))
 			b = m.wantedPlaces(b, value, w)
-		case state.TagBooking:
+		case schema.TagBooking:
 			b = append(b, m.reference(value, from)...)
 		default:
 			b = append(b, kept...)
 		}
-		b = state.EndText(b, start)
+		b = schema.EndText(b, start)
 	}
 	m.scratch, r.Attributes = b, frozen(b)
 }

@@ -3,14 +3,14 @@ package column
 import (
 	"encoding/binary"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 type author = term[authorKey, trail]
 
 // An authorKey is who made a write, and where.
 type authorKey struct {
-	state.Author
+	schema.Author
 	site string
 }
 
@@ -36,9 +36,9 @@ func (m *model) author(fitting *author, by authorKey) *author {
 
 func (m *model) spellAuthor(a authorKey) authorKey {
 	return authorKey{
-		Author: state.Author{
+		Author: schema.Author{
 			Name:   m.label(a.Name),
-			Rights: state.Rights(small(m, uint8(a.Rights), uint8(state.Admin))),
+			Rights: schema.Rights(small(m, uint8(a.Rights), uint8(schema.Admin))),
 			Token:  m.credential(a.Token),
 			Issued: uint32(m.number(m.rare(), uint64(a.Issued))),
 			Via:    m.credential(a.Via),
@@ -47,27 +47,27 @@ func (m *model) spellAuthor(a authorKey) authorKey {
 	}
 }
 
-func (m *model) revocation(r state.Revocation) state.Revocation {
-	return state.Revocation{
+func (m *model) revocation(r schema.Revocation) schema.Revocation {
+	return schema.Revocation{
 		Replica: m.keyID(r.Replica), Issued: m.flag(colRare, r.Issued), Token: m.keyID(r.Token),
 		Name: m.label(r.Name), Before: uint32(m.number(colRare, uint64(r.Before))),
 	}
 }
 
-func (m *model) credential(c state.Credential) state.Credential {
-	return state.Credential{ID: m.keyID(c.ID), Issuer: m.keyID(c.Issuer)}
+func (m *model) credential(c schema.Credential) schema.Credential {
+	return schema.Credential{ID: m.keyID(c.ID), Issuer: m.keyID(c.Issuer)}
 }
 
-func (m *model) keyID(k state.KeyID) state.KeyID {
-	return m.keys.code(m, m.rare(), k, nil, func(m *model, k state.KeyID) state.KeyID {
+func (m *model) keyID(k schema.KeyID) schema.KeyID {
+	return m.keys.code(m, m.rare(), k, nil, func(m *model, k schema.KeyID) schema.KeyID {
 		binary.LittleEndian.PutUint64(k[:], m.bits(binary.LittleEndian.Uint64(k[:]), 64))
 		return k
 	}).key
 }
 
 // credentials codes those to which an answer was given.
-func (m *entryModel) credentials(col column, c state.Credentials, guess *term[state.Credentials, struct{}]) *term[state.Credentials, struct{}] {
-	return m.given.code(m.model, col, c, guess, func(m *model, c state.Credentials) state.Credentials {
-		return state.Credentials{Token: m.credential(c.Token), Issued: uint32(m.number(colRare, uint64(c.Issued))), Via: m.credential(c.Via)}
+func (m *entryModel) credentials(col column, c schema.Credentials, guess *term[schema.Credentials, struct{}]) *term[schema.Credentials, struct{}] {
+	return m.given.code(m.model, col, c, guess, func(m *model, c schema.Credentials) schema.Credentials {
+		return schema.Credentials{Token: m.credential(c.Token), Issued: uint32(m.number(colRare, uint64(c.Issued))), Via: m.credential(c.Via)}
 	})
 }

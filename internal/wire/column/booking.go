@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes what a request for a booking and its result have in common.
@@ -48,22 +48,22 @@ func (m *model) note(noted bool, note string) string {
 	return m.keepRow()
 }
 
-type length = term[state.Minute, struct{}]
+type length = term[schema.Minute, struct{}]
 
 // A claim is a resource and a window: a need without its fallbacks, or a slot.
 type claim struct {
 	resource *resource
 	length   *length
-	start    state.Minute
+	start    schema.Minute
 }
 
-func (c claim) window() state.Window {
-	return state.Window{Start: c.start, End: c.start + c.length.key}
+func (c claim) window() schema.Window {
+	return schema.Window{Start: c.start, End: c.start + c.length.key}
 }
 
-func (m *model) slot(c claim, choice int) state.Slot {
+func (m *model) slot(c claim, choice int) schema.Slot {
 	m.expand(1)
-	return state.Slot{Resource: m.repeat(c.resource.key), Window: c.window(), Choice: choice}
+	return schema.Slot{Resource: m.repeat(c.resource.key), Window: c.window(), Choice: choice}
 }
 
 // claimColumns keeps apart the windows that are predicted in different ways.
@@ -76,7 +76,7 @@ var (
 )
 
 // firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
-func (m *model) firstClaim(booking uint64, amends bool, resource string, w state.Window) (c claim) {
+func (m *model) firstClaim(booking uint64, amends bool, resource string, w schema.Window) (c claim) {
 	const inertia = 32 // of usualStart, in bookings
 	if amends {
 		c = m.bookings.claim(m.bookings.find(booking))
@@ -84,7 +84,7 @@ func (m *model) firstClaim(booking uint64, amends bool, resource string, w state
 	if c.resource != nil {
 		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
 	} else {
-		usual := claim{start: state.Minute(m.usualStart / 60 * 60)}
+		usual := claim{start: schema.Minute(m.usualStart / 60 * 60)}
 		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
 		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
 	}
@@ -93,21 +93,21 @@ func (m *model) firstClaim(booking uint64, amends bool, resource string, w state
 }
 
 // furtherClaim predicts any other claim from the first.
-func (m *model) furtherClaim(first claim, resource string, w state.Window) claim {
+func (m *model) furtherClaim(first claim, resource string, w schema.Window) claim {
 	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns)
 }
 
 // claim codes a window beside that of like.
-func (m *model) claim(r *resource, w state.Window, like claim, cols claimColumns) claim {
+func (m *model) claim(r *resource, w schema.Window, like claim, cols claimColumns) claim {
 	return claim{
 		resource: r,
-		start:    like.start + state.Minute(m.split(cols.hour, cols.minute, 60, int64(w.Start)-int64(like.start))),
+		start:    like.start + schema.Minute(m.split(cols.hour, cols.minute, 60, int64(w.Start)-int64(like.start))),
 		length:   m.lengths.code(m, cols.length, w.End-w.Start, like.length, (*model).spellLength),
 	}
 }
 
 // knownClaim returns the terms of one that both ends can name.
-func (m *model) knownClaim(resource string, w state.Window) claim {
+func (m *model) knownClaim(resource string, w schema.Window) claim {
 	c := claim{m.knownResource(resource), m.lengths.find(w.End - w.Start), w.Start}
 	if c.length == nil {
 		c.length = m.lengths.add(m, w.End-w.Start)
@@ -115,8 +115,8 @@ func (m *model) knownClaim(resource string, w state.Window) claim {
 	return c
 }
 
-func (m *model) spellLength(v state.Minute) state.Minute {
-	return state.Minute(m.number(m.rare(), uint64(v)))
+func (m *model) spellLength(v schema.Minute) schema.Minute {
+	return schema.Minute(m.number(m.rare(), uint64(v)))
 }
 
 const bookingsMax, oldBookingsMax = 1 << 16, 1 << 14
@@ -130,7 +130,7 @@ type bookings struct {
 
 	resources roll[string, resourceMemo]
 	labels    roll[string, labelMemo]
-	lengths   roll[state.Minute, struct{}]
+	lengths   roll[schema.Minute, struct{}]
 	streams   roll[bayou.Stream, streamMemo]
 }
 
@@ -139,7 +139,7 @@ type bookingSlot struct {
 	check          uint32
 	resource       uint32
 	crew, incident uint32
-	start          state.Minute
+	start          schema.Minute
 	length         uint16
 
 	// The entry that last had its row. The numbers are only the low bits.
@@ -163,7 +163,7 @@ func (b *bookings) setClaim(s *bookingSlot, c claim) {
 }
 
 // end returns that of a slot's claim, or zero if there is none.
-func (b *bookings) end(s *bookingSlot) state.Minute {
+func (b *bookings) end(s *bookingSlot) schema.Minute {
 	if s.resource == 0 {
 		return 0
 	}

@@ -15,7 +15,8 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/changes"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
 	"emberline/internal/wire/pattern"
@@ -116,106 +117,106 @@ var oddIDs = []string{
 }
 
 func oddRequests(id string) []booking.Request {
-	far := state.Point{Lat: math.MinInt32, Lon: math.MaxInt32}
+	far := geo.Point{Lat: math.MinInt32, Lon: math.MaxInt32}
 	needs := []booking.Need{
-		{Window: state.Window{Start: math.MaxUint32, End: 3}},
-		{Resource: "?", Place: state.Point{Lat: -90e7, Lon: 180e7}, Else: []booking.Fallback{
+		{Window: schema.Window{Start: math.MaxUint32, End: 3}},
+		{Resource: "?", Place: geo.Point{Lat: -90e7, Lon: 180e7}, Else: []booking.Fallback{
 			{},
 			{Resource: "?", Kind: "k", WithinM: math.MaxUint32, Near: &far, Tags: []string{"", "t"}, Where: "w", Shift: math.MinInt32},
 		}},
 	}
 	return []booking.Request{
 		{},
-		{Needs: needs, Note: " two  spaces ", By: state.Author{Name: id}},
+		{Needs: needs, Note: " two  spaces ", By: schema.Author{Name: id}},
 		{Needs: needs[1:], Note: strings.Repeat(" ", booking.NoteMax), Crew: id},
 		{Op: booking.Amend, Booking: id, Needs: needs},
-		{Op: booking.Revoke, Revocation: state.Revocation{Replica: state.KeyID{3}, Issued: true}, Note: "left on a truck"},
-		{Op: booking.Revoke, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id, Before: 1 << 31}},
-		{Op: booking.Cancel, Booking: id, By: state.Author{Name: "someone"}},
-		{Op: booking.Cancel, Booking: id, By: state.Author{
-			Name: "someone", Rights: state.Admin, Issued: 1 << 31,
-			Token: state.Credential{ID: state.KeyID{7: 1}, Issuer: state.KeyID{2}}, Via: state.Credential{ID: state.KeyID{3}, Issuer: state.KeyID{2}},
+		{Op: booking.Revoke, Revocation: schema.Revocation{Replica: schema.KeyID{3}, Issued: true}, Note: "left on a truck"},
+		{Op: booking.Revoke, Revocation: schema.Revocation{Token: schema.KeyID{4}, Name: id, Before: 1 << 31}},
+		{Op: booking.Cancel, Booking: id, By: schema.Author{Name: "someone"}},
+		{Op: booking.Cancel, Booking: id, By: schema.Author{
+			Name: "someone", Rights: schema.Admin, Issued: 1 << 31,
+			Token: schema.Credential{ID: schema.KeyID{7: 1}, Issuer: schema.KeyID{2}}, Via: schema.Credential{ID: schema.KeyID{3}, Issuer: schema.KeyID{2}},
 		}},
 		{Op: booking.Amend, Booking: id, IfVersion: id, Copy: booking.Copy{Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}}},
 		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
 		{Op: booking.Seen, Marks: []changes.Mark{{Booking: id}}},
 		{Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Pending: true}}},
 		{Op: booking.Put, Copy: booking.Copy{After: make([]bayou.Name, booking.AfterMax)}},
-		{Op: booking.Put, Resource: state.Resource{ID: id}},
-		{Op: booking.Put, Resource: state.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
+		{Op: booking.Put, Resource: schema.Resource{ID: id}},
+		{Op: booking.Put, Resource: schema.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
 	}
 }
 
-var oddAttributes = string(state.AppendAttribute(state.AppendAttribute(nil, 1, "of a later release"), 200, ""))
+var oddAttributes = string(schema.AppendAttribute(schema.AppendAttribute(nil, 1, "of a later release"), 200, ""))
 
-func oddResults(id string) []state.Result {
-	slots := []state.Slot{
-		{Resource: id, Window: state.Window{End: state.MinuteMax}, Choice: state.ChoiceMax},
-		{Window: state.Window{Start: 7, End: 8}, Choice: 3},
+func oddResults(id string) []schema.Result {
+	slots := []schema.Slot{
+		{Resource: id, Window: schema.Window{End: schema.MinuteMax}, Choice: schema.ChoiceMax},
+		{Window: schema.Window{Start: 7, End: 8}, Choice: 3},
 	}
-	fence := func(table state.Table, id string) state.Effect {
-		upTo := []state.Position{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}
-		return state.Effect{Kind: state.AddFence, Fence: state.Fence{Target: state.Target{Table: table, ID: id}, UpTo: upTo}}
+	fence := func(table schema.Table, id string) schema.Effect {
+		upTo := []schema.Position{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}
+		return schema.Effect{Kind: schema.AddFence, Fence: schema.Fence{Target: schema.Target{Table: table, ID: id}, UpTo: upTo}}
 	}
-	all := []state.Effect{
-		{Kind: state.MakeBooking, Slots: slots, Crew: id, Note: " two  spaces "},
-		{Kind: state.SetSlots, Booking: id, Slots: slots[1:]}, fence(state.BookingTable, id), fence(200, "another"),
-		{Kind: state.CancelBooking, Booking: id, IfOwn: true},
-		{Kind: state.PutResource, Resource: state.Resource{ID: id, Tags: []string{id}}}, fence(state.ResourceTable, id),
-		{Kind: state.AddRevocation, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id}, Note: id},
+	all := []schema.Effect{
+		{Kind: schema.MakeBooking, Slots: slots, Crew: id, Note: " two  spaces "},
+		{Kind: schema.SetSlots, Booking: id, Slots: slots[1:]}, fence(schema.BookingTable, id), fence(200, "another"),
+		{Kind: schema.CancelBooking, Booking: id, IfOwn: true},
+		{Kind: schema.PutResource, Resource: schema.Resource{ID: id, Tags: []string{id}}}, fence(schema.ResourceTable, id),
+		{Kind: schema.AddRevocation, Revocation: schema.Revocation{Token: schema.KeyID{4}, Name: id}, Note: id},
 	}
-	given := state.Credentials{Token: state.Credential{ID: state.KeyID{7: 1}, Issuer: state.KeyID{2}}, Issued: 1 << 31}
-	rows := []state.Effect{
-		{Kind: state.PutBooking, Status: state.StatusActive, Changed: true, Known: true, Slots: slots, Crew: id, Note: " two  spaces "},
-		{Kind: state.PutNotice, Notice: state.Notice{Kind: state.Lost, Cause: 255, Labels: state.Labels{Crew: id}, Answers: []state.Answer{{Own: true, OfBook: true, Slots: slots}}}},
-		{Kind: state.PutBooking, Status: state.StatusDiverted, Booking: id, Version: "a:9", Noted: id, Owner: id, Maker: "hq", Slots: slots[1:]},
-		{Kind: state.PutNotice, Outages: []uint32{0, math.MaxUint32}, Notice: state.Notice{
-			Booking: id, Labels: state.Labels{Owner: id, Incident: "another"}, By: id, Asked: slots, Awaited: []state.Position{{Stream: math.MaxUint64, Seq: 1}},
-			Answers: []state.Answer{
-				{Position: state.Position{Stream: 1, Seq: math.MaxUint64}, Commit: math.MaxUint64, To: given, Request: 7, Until: 9, Doubtful: true, Slots: slices.Concat(slots[1:], slots)},
-				{Says: state.SaysUnknown, Request: state.NameHash(id), Until: state.MinuteMax, Stands: true},
+	given := schema.Credentials{Token: schema.Credential{ID: schema.KeyID{7: 1}, Issuer: schema.KeyID{2}}, Issued: 1 << 31}
+	rows := []schema.Effect{
+		{Kind: schema.PutBooking, Status: schema.StatusActive, Changed: true, Known: true, Slots: slots, Crew: id, Note: " two  spaces "},
+		{Kind: schema.PutNotice, Notice: schema.Notice{Kind: schema.Lost, Cause: 255, Labels: schema.Labels{Crew: id}, Answers: []schema.Answer{{Own: true, OfBook: true, Slots: slots}}}},
+		{Kind: schema.PutBooking, Status: schema.StatusDiverted, Booking: id, Version: "a:9", Noted: id, Owner: id, Maker: "hq", Slots: slots[1:]},
+		{Kind: schema.PutNotice, Outages: []uint32{0, math.MaxUint32}, Notice: schema.Notice{
+			Booking: id, Labels: schema.Labels{Owner: id, Incident: "another"}, By: id, Asked: slots, Awaited: []schema.Position{{Stream: math.MaxUint64, Seq: 1}},
+			Answers: []schema.Answer{
+				{Position: schema.Position{Stream: 1, Seq: math.MaxUint64}, Commit: math.MaxUint64, To: given, Request: 7, Until: 9, Doubtful: true, Slots: slices.Concat(slots[1:], slots)},
+				{Says: schema.SaysUnknown, Request: schema.NameHash(id), Until: schema.MinuteMax, Stands: true},
 			},
 		}},
-		{Kind: state.PutBooking, Status: state.StatusCancelled, Changed: true, Booking: "a:10", Version: "a:10"},
-		{Kind: state.Order, Parts: 255, Lines: []state.Line{{}, {ID: math.MaxUint64, Epoch: math.MaxUint64}, {Epoch: 2}}},
-		{Kind: state.PutNotice, Notice: state.Notice{Booking: "x1y2"}},
+		{Kind: schema.PutBooking, Status: schema.StatusCancelled, Changed: true, Booking: "a:10", Version: "a:10"},
+		{Kind: schema.Order, Parts: 255, Lines: []schema.Line{{}, {ID: math.MaxUint64, Epoch: math.MaxUint64}, {Epoch: 2}}},
+		{Kind: schema.PutNotice, Notice: schema.Notice{Booking: "x1y2"}},
 	}
-	many := make([]state.Line, state.LinesMax)
+	many := make([]schema.Line, schema.LinesMax)
 	for i := range many {
-		many[i] = state.Line{ID: state.LineID(1, uint64(i*i%41)), Epoch: uint64(len(id) + i/7)}
+		many[i] = schema.Line{ID: schema.LineID(1, uint64(i*i%41)), Epoch: uint64(len(id) + i/7)}
 	}
-	wanted := state.Want{Booking: id, Asked: []state.Slot{{Resource: "T-1", Window: slots[1].Window}, {Resource: "?", Window: slots[0].Window}}}
-	places := state.AppendPoint(state.AppendPoint(nil, state.Point{Lat: math.MinInt32, Lon: math.MaxInt32}), state.Point{Lat: 44e7, Lon: -121e7})
-	placed, request := wanted, state.RequestRow{Number: id, Labels: state.Labels{Owner: "hq", Crew: id}}
-	request.Record(state.Word{By: "hq", ID: "a:7", Lines: many})
-	request.Record(state.Word{By: "hq", ID: "x1y2", Lines: many[40:43], Until: 9})
+	wanted := schema.Want{Booking: id, Asked: []schema.Slot{{Resource: "T-1", Window: slots[1].Window}, {Resource: "?", Window: slots[0].Window}}}
+	places := schema.AppendPoint(schema.AppendPoint(nil, geo.Point{Lat: math.MinInt32, Lon: math.MaxInt32}), geo.Point{Lat: 44e7, Lon: -121e7})
+	placed, request := wanted, schema.RequestRow{Number: id, Labels: schema.Labels{Owner: "hq", Crew: id}}
+	request.Record(schema.Word{By: "hq", ID: "a:7", Lines: many})
+	request.Record(schema.Word{By: "hq", ID: "x1y2", Lines: many[40:43], Until: 9})
 	placed.Searches = string(places)
-	requests := []state.Effect{
-		{Kind: state.Order, Lines: many}, {Kind: state.Order, Lines: slices.Concat(many[30:], many[2:9])},
-		{Kind: state.PutRequest, RequestRow: &request},
-		{Kind: state.PutRequest, RequestRow: &state.RequestRow{Number: "a:9", Want: placed}},
-		{Kind: state.PutWant, Want: wanted},
+	requests := []schema.Effect{
+		{Kind: schema.Order, Lines: many}, {Kind: schema.Order, Lines: slices.Concat(many[30:], many[2:9])},
+		{Kind: schema.PutRequest, RequestRow: &request},
+		{Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: "a:9", Want: placed}},
+		{Kind: schema.PutWant, Want: wanted},
 	}
 	attributes := func(places []byte) string {
-		return state.WithAttribute(state.WithAttribute(oddAttributes, state.TagBooking, id), state.TagPlaces, string(places))
+		return schema.WithAttribute(schema.WithAttribute(oddAttributes, schema.TagBooking, id), schema.TagPlaces, string(places))
 	}
-	results := []state.Result{
+	results := []schema.Result{
 		{},
 		{Effects: slices.Concat(rows[:1], requests), Attributes: attributes(places)},
 		{Effects: requests[1:], Attributes: attributes(places[:7])},
 		{Attributes: attributes(nil)},
-		{Outcome: state.Duplicate, Effects: rows[1:2]},
-		{Outcome: state.Declined},
-		{Outcome: state.Conflict, By: id},
-		{Outcome: state.Rejected, Cause: 200, Need: state.NeedsMax - 1, Attributes: oddAttributes},
-		{Effects: []state.Effect{{Kind: 99}}},
-		{Old: true, Effects: []state.Effect{{Kind: state.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
+		{Outcome: schema.Duplicate, Effects: rows[1:2]},
+		{Outcome: schema.Declined},
+		{Outcome: schema.Conflict, By: id},
+		{Outcome: schema.Rejected, Cause: 200, Need: schema.NeedsMax - 1, Attributes: oddAttributes},
+		{Effects: []schema.Effect{{Kind: 99}}},
+		{Old: true, Effects: []schema.Effect{{Kind: schema.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
 	}
 	for i := range all {
-		results = append(results, state.Result{By: "someone", Effects: all[i:], Old: true})
+		results = append(results, schema.Result{By: "someone", Effects: all[i:], Old: true})
 	}
 	for i := range rows {
-		results = append(results, state.Result{By: "someone", At: math.MaxUint32 >> i, Given: given, Effects: rows[i:]})
+		results = append(results, schema.Result{By: "someone", At: math.MaxUint32 >> i, Given: given, Effects: rows[i:]})
 	}
 	return results
 }
@@ -240,7 +241,7 @@ func TestOddWritesAndResultsGoAsColumns(t *testing.T) {
 			ws = append(ws, &bayou.Write{Name: name(len(ws)), Stamp: bayou.Stamp(-name(len(ws)).Seq), ID: id, Body: body})
 		}
 		for _, r := range oddResults(id) {
-			if err := new(state.Result).Decode(r.Encode()); err != nil && err != state.ErrUnknownEffect {
+			if err := new(schema.Result).Decode(r.Encode()); err != nil && err != schema.ErrUnknownEffect {
 				t.Fatalf("%+v would only go as text: %v", r, err)
 			}
 			entries = append(entries, bayou.Entry{Name: name(len(entries)), ID: id, Result: r.Encode()})
@@ -273,15 +274,15 @@ func TestIDsArriveUnchangedInAnyCombination(t *testing.T) {
 		if rng.IntN(2) == 0 {
 			r = booking.Request{Number: id(), Divert: []string{id(), id()}}
 		}
-		row := func() state.Effect {
-			return state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Changed: true, Booking: id(), Version: id(), Noted: id(), Request: id()}
+		row := func() schema.Effect {
+			return schema.Effect{Kind: schema.PutBooking, Status: schema.StatusCancelled, Changed: true, Booking: id(), Version: id(), Noted: id(), Request: id()}
 		}
-		effects := []state.Effect{
-			row(), row(), {Kind: state.CancelBooking, Booking: id()}, {Kind: state.PutNotice, Notice: state.Notice{Booking: id()}},
-			{Kind: state.PutWant, Want: state.Want{Booking: id()}}, {Kind: state.PutRequest, RequestRow: &state.RequestRow{Number: id(), Want: state.Want{Booking: id()}}},
+		effects := []schema.Effect{
+			row(), row(), {Kind: schema.CancelBooking, Booking: id()}, {Kind: schema.PutNotice, Notice: schema.Notice{Booking: id()}},
+			{Kind: schema.PutWant, Want: schema.Want{Booking: id()}}, {Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: id(), Want: schema.Want{Booking: id()}}},
 		}
 		rng.Shuffle(len(effects), reflect.Swapper(effects))
-		result := state.Result{Effects: effects[:rng.IntN(4)], Attributes: state.WithAttribute("", state.TagBooking, id())}
+		result := schema.Result{Effects: effects[:rng.IntN(4)], Attributes: schema.WithAttribute("", schema.TagBooking, id())}
 		ws = append(ws, &bayou.Write{Name: bayou.Name{Seq: uint64(1 + i)}, ID: id(), Body: r.Encode()})
 		entries = append(entries, bayou.Entry{Name: ws[i].Name, ID: ws[i].ID, Result: result.Encode()})
 	}
@@ -326,7 +327,7 @@ func TestRetriesAreCheap(t *testing.T) {
 			if err := r.Decode(original.Body); err != nil {
 				t.Fatal(err)
 			}
-			r.By, r.Site, r.Accepted = state.Author{Name: "elsewhere"}, "another camp", uint32(batch[9].Stamp.Time().Unix())
+			r.By, r.Site, r.Accepted = schema.Author{Name: "elsewhere"}, "another camp", uint32(batch[9].Stamp.Time().Unix())
 			name := bayou.Name{Seq: uint64(len(both) / 11)}
 			both = append(append(both, batch...), &bayou.Write{Name: name, Stamp: batch[9].Stamp, ID: original.ID, Body: r.Encode()})
 		}
@@ -511,7 +512,7 @@ func FuzzRoundTrip(f *testing.F) {
 		f.Add(w.ID, w.Body, w.ID, w.Body, "", uint64(1), uint8(1))
 	}
 	f.Fuzz(func(t *testing.T, id1, body1, id2, body2, result string, n uint64, copies uint8) {
-		if max(len(id1), len(id2)) > booking.IDMax || max(len(body1), len(body2), len(result)) > state.ResultMax {
+		if max(len(id1), len(id2)) > booking.IDMax || max(len(body1), len(body2), len(result)) > schema.ResultMax {
 			t.Skip()
 		}
 		var ws []*bayou.Write
@@ -527,16 +528,16 @@ func FuzzRoundTrip(f *testing.F) {
 }
 
 func TestABookingOfManySlotsCrossesALink(t *testing.T) {
-	var slots []state.Slot
-	for i := range state.Minute(state.SlotsMax) {
-		slots = append(slots, state.Slot{Resource: "T-14", Window: state.Window{Start: 60 * i, End: 60*i + 30}})
+	var slots []schema.Slot
+	for i := range schema.Minute(schema.SlotsMax) {
+		slots = append(slots, schema.Slot{Resource: "T-14", Window: schema.Window{Start: 60 * i, End: 60*i + 30}})
 	}
 	release := booking.Request{Op: booking.Release, Booking: "a:1", Copy: booking.Copy{Accepted: 1, Shown: booking.Shown{Known: true, Slots: slots}}}
-	result := state.Result{Outcome: state.Applied, Effects: []state.Effect{
-		{Kind: state.PutBooking, Booking: "a:1", Status: state.StatusActive, Changed: true, Slots: slots},
-		{Kind: state.PutNotice, Notice: state.Notice{Booking: "a:1", Answers: []state.Answer{{Slots: slots[1:]}}}},
+	result := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{
+		{Kind: schema.PutBooking, Booking: "a:1", Status: schema.StatusActive, Changed: true, Slots: slots},
+		{Kind: schema.PutNotice, Notice: schema.Notice{Booking: "a:1", Answers: []schema.Answer{{Slots: slots[1:]}}}},
 	}}
-	if err := errors.Join(new(state.Result).Decode(result.Encode()), new(booking.Request).Decode(release.Encode())); err != nil {
+	if err := errors.Join(new(schema.Result).Decode(result.Encode()), new(booking.Request).Decode(release.Encode())); err != nil {
 		t.Fatal(err)
 	}
 	name := bayou.Name{Stream: 1, Seq: 1}

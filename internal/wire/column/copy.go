@@ -8,7 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes what the accepting replica adds to a request, which is a booking.Copy.
@@ -37,7 +37,7 @@ func spellCopyHead(m *model, h copyHead) copyHead {
 		accepted: m.bit(h.accepted), follows: m.bit(h.follows), ticketed: m.bit(h.ticketed), answerOf: m.bit(h.answerOf),
 		ofAnother: m.bit(h.ofAnother), revives: m.bit(h.revives), outdated: m.bit(h.outdated),
 		shown: m.bit(h.shown), pending: m.bit(h.pending), unusual: m.bit(h.unusual),
-		lines: small(m, h.lines, state.LinesMax), replaces: spellScopeHead(m, h.replaces),
+		lines: small(m, h.lines, schema.LinesMax), replaces: spellScopeHead(m, h.replaces),
 	}
 }
 
@@ -85,7 +85,7 @@ func (m *model) accepted(at uint32, stamp bayou.Stamp) uint32 {
 
 // isPicked reports whether an answer is a rejection, or says no more than which choice each need got.
 func isPicked(s *booking.Shown, needs []booking.Need) bool {
-	exact := func(n booking.Need, slot state.Slot) bool {
+	exact := func(n booking.Need, slot schema.Slot) bool {
 		p, _ := n.Pick(slot)
 		picked, ok := n.Slot(p)
 		return ok && picked == slot
@@ -120,7 +120,7 @@ func (m *writeModel) picks(given booking.Shown) (s booking.Shown) {
 	}
 	if lead, s.Slots = int(m.symbol(colPick.by(searchesOf(&needs[0])), byte(lead))), given.Slots[:0]; lead < plain {
 		if s.Stands = lead == stands; s.Stands {
-			s.Cause = state.Cause(m.symbol(colRefusal, byte(given.Cause)))
+			s.Cause = schema.Cause(m.symbol(colRefusal, byte(given.Cause)))
 		}
 		if s.Stands && len(needs) > 1 {
 			s.Need = uint8(m.count(colChoice, int(given.Need), booking.NeedsMax))
@@ -139,11 +139,11 @@ func (m *writeModel) picks(given booking.Shown) (s booking.Shown) {
 		}
 		s.Slots[i] = m.pick(&needs[i], choice, s.Slots[i], wanted)
 	}
-	likely := state.CauseNone
+	likely := schema.CauseNone
 	if s.Slots[0].Choice > 0 {
-		likely = state.CauseHeld
+		likely = schema.CauseHeld
 	}
-	if s.Cause = likely ^ state.Cause(m.symbol(colShownCause, byte(likely^given.Cause))); lead >= covered {
+	if s.Cause = likely ^ schema.Cause(m.symbol(colShownCause, byte(likely^given.Cause))); lead >= covered {
 		s.Cover = m.cover(given.Cover)
 	}
 	return s
@@ -159,7 +159,7 @@ func searchesOf(n *booking.Need) int {
 }
 
 // pick codes the slot that a need got by a choice. The wanted resource may be nil.
-func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resource) state.Slot {
+func (m *model) pick(n *booking.Need, choice int, slot schema.Slot, wanted *resource) schema.Slot {
 	if m.require(choice <= len(n.Else), "no such fallback"); m.err != nil {
 		return slot
 	}
@@ -186,10 +186,10 @@ func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resou
 func (m *writeModel) unusualAnswer(given booking.Shown, id string) booking.Shown {
 	r := &m.request
 	s := booking.Shown{
-		Slots: m.answerSlots(given.Slots, id), Cause: state.Cause(m.symbol(colShownCause, byte(given.Cause))),
+		Slots: m.answerSlots(given.Slots, id), Cause: schema.Cause(m.symbol(colShownCause, byte(given.Cause))),
 		Stands: m.bit(given.Stands), Need: small(m.model, given.Need, math.MaxUint8),
 	}
-	offered := func(n booking.Need, slot state.Slot) bool { return slot.Choice <= len(n.Else) }
+	offered := func(n booking.Need, slot schema.Slot) bool { return slot.Choice <= len(n.Else) }
 	m.require(len(s.Slots) == 0 || slices.EqualFunc(r.Needs, s.Slots[:min(len(r.Needs), len(s.Slots))], offered), "no such slot")
 	if m.bit(given.At != 0) {
 		s.At = m.moment(given.At)
@@ -212,16 +212,16 @@ func (m *writeModel) again(given booking.Shown, id string) booking.Shown {
 	return s
 }
 
-func (m *writeModel) answerSlots(slots []state.Slot, id string) []state.Slot {
+func (m *writeModel) answerSlots(slots []schema.Slot, id string) []schema.Slot {
 	if m.request.Op != booking.Book {
 		id = m.request.Booking
 	}
-	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true)
+	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), schema.SlotsMax)), id, true)
 }
 
 // moment codes a minute that is likely to be that of the last stamp.
-func (m *writeModel) moment(at state.Minute) state.Minute {
-	return state.Minute(m.near(colMoment, uint64(m.lastStamp>>bayou.StampCounterBits/60), uint64(at)))
+func (m *writeModel) moment(at schema.Minute) schema.Minute {
+	return schema.Minute(m.near(colMoment, uint64(m.lastStamp>>bayou.StampCounterBits/60), uint64(at)))
 }
 
 func (m *writeModel) cover(c booking.Cover) booking.Cover {
@@ -239,7 +239,7 @@ type scopeHead struct {
 func scopeHeadOf(s *changes.Scope) scopeHead { return scopeHead{s.Through != 0, uint8(len(s.Named))} }
 
 func spellScopeHead(m *model, h scopeHead) scopeHead {
-	return scopeHead{m.bit(h.through), small(m, h.named, state.AnswersMax)}
+	return scopeHead{m.bit(h.through), small(m, h.named, schema.AnswersMax)}
 }
 
 // scope predicts the commit that the stream named last. That is its replica's head, which stands still in a camp that is cut off.

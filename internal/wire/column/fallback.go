@@ -2,7 +2,8 @@ package column
 
 import (
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A fallbackShape is a fallback without the parts that vary most. People and their
@@ -24,7 +25,7 @@ func spellFallback(m *model, s fallbackShape) fallbackShape {
 		kind:       m.label(s.kind),
 		withinM:    uint32(m.number(m.rare(), uint64(s.withinM))),
 		shift:      int32(m.signed(m.rare(), int64(s.shift))),
-		tags:       uint8(m.count(m.rare(), int(s.tags), state.TagsMax)),
+		tags:       uint8(m.count(m.rare(), int(s.tags), schema.TagsMax)),
 		named:      m.flag(m.rare(), s.named),
 		placed:     m.flag(m.rare(), s.placed),
 		restricted: m.flag(m.rare(), s.restricted),
@@ -61,7 +62,7 @@ func (m *writeModel) fallback(f *booking.Fallback, wanted *resource) {
 	if m.decoding {
 		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Until: shape.until, Tags: resize(f.Tags, int(shape.tags))}
 		if shape.placed {
-			f.Near = new(state.Point)
+			f.Near = new(geo.Point)
 		}
 	}
 	if shape.named {

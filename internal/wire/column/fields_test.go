@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -55,11 +56,11 @@ func variants(v reflect.Value, path string, visit func(path string)) {
 const kindsTried = 48 // of operation and of effect; more than there are
 
 func TestNoFieldOfARequestIsDropped(t *testing.T) {
-	window := state.Window{Start: 600, End: 660}
+	window := schema.Window{Start: 600, End: 660}
 	for op := range booking.Op(kindsTried) {
-		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []state.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
+		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []schema.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
 			r := booking.Request{
-				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Registration: new(state.Incident), Limit: new(state.Limit), Copy: booking.Copy{Shown: shown},
+				Op: op, Booking: "a:1", Hold: &schema.HoldTerms{ID: "ridge"}, Registration: new(state.Incident), Limit: new(state.Limit), Copy: booking.Copy{Shown: shown},
 				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
 			}
 			try := func(name string, r booking.Request) {
@@ -75,11 +76,11 @@ func TestNoFieldOfARequestIsDropped(t *testing.T) {
 }
 
 func TestNoFieldOfAResultIsDropped(t *testing.T) {
-	slots := []state.Slot{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}
-	for kind := range state.EffectKind(kindsTried) {
-		r := state.Result{Old: kind == state.MakeBooking || kind == state.SetSlots || kind == state.AddFence || kind.IsInNote(), Effects: []state.Effect{{
-			Kind: kind, Status: state.StatusActive, Changed: true, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"}, RequestRow: &state.RequestRow{},
-			Notice: state.Notice{Asked: slots, Answers: []state.Answer{{Slots: slots}}},
+	slots := []schema.Slot{{Resource: "T-1", Window: schema.Window{Start: 600, End: 660}}}
+	for kind := range schema.EffectKind(kindsTried) {
+		r := schema.Result{Old: kind == schema.MakeBooking || kind == schema.SetSlots || kind == schema.AddFence || kind.IsInNote(), Effects: []schema.Effect{{
+			Kind: kind, Status: schema.StatusActive, Changed: true, Slots: slots, Hold: &schema.HoldTerms{ID: "ridge"}, RequestRow: &schema.RequestRow{},
+			Notice: schema.Notice{Asked: slots, Answers: []schema.Answer{{Slots: slots}}},
 		}}}
 		variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("effect ", uint8(kind)), func(path string) {
 			entry := bayou.Entry{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Result: r.Encode()}

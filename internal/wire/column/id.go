@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // An idForm is how an ID is coded.
@@ -29,18 +29,18 @@ type parsedID struct {
 	text   string
 	client string
 	number uint64 // the counter, or for idRecent its place among those, or for a retry how far back its original is
-	uuid   state.UUID
+	uuid   schema.UUID
 }
 
 func parseID(text string) parsedID {
 	id := parsedID{text: text, form: idText}
-	if len(text) == state.UUIDLength {
-		if uuid, ok := state.ParseUUID(text); ok {
+	if len(text) == schema.UUIDLength {
+		if uuid, ok := schema.ParseUUID(text); ok {
 			id.form, id.uuid = idUUID, uuid
 			return id
 		}
 		lower := strings.ToLower(text)
-		if uuid, ok := state.ParseUUID(lower); ok {
+		if uuid, ok := schema.ParseUUID(lower); ok {
 			if text == strings.ToUpper(lower) {
 				id.form, id.uuid = idCapitalUUID, uuid
 			}
@@ -168,7 +168,7 @@ func (m *model) uncounted(form idForm, id *parsedID) string {
 
 // uuid puts the version and the variant into a column. The other 122 bits are noise,
 // unless the version says that the first 48 are a time.
-func (m *model) uuid(u state.UUID) state.UUID {
+func (m *model) uuid(u schema.UUID) schema.UUID {
 	const timedVersion = 7
 	high, low := binary.BigEndian.Uint64(u[:8]), binary.BigEndian.Uint64(u[8:])
 	fixed := uint64(m.symbol(colUUID, u[6]>>4<<2|u[8]>>6))
@@ -198,7 +198,7 @@ func (r *recentIDs) add(id string, indexed bool) {
 	const chunkIDsMax = 128
 	if r.chunk.Cap()-r.chunk.Len() < len(id) {
 		r.chunk.Reset()
-		r.chunk.Grow(len(id) + state.UUIDLength*min(len(r.ring), chunkIDsMax))
+		r.chunk.Grow(len(id) + schema.UUIDLength*min(len(r.ring), chunkIDsMax))
 	}
 	r.chunk.WriteString(id)
 	if id = r.chunk.String()[r.chunk.Len()-len(id):]; len(r.ring) < recentIDsMax {

@@ -1,6 +1,8 @@
 package column
 
-import "emberline/internal/state"
+import (
+	"emberline/internal/schema"
+)
 
 // This file codes crews and incidents.
 
@@ -59,7 +61,7 @@ func (s *senderMemo) vote(crew *label) *label {
 }
 
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
-func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender) {
+func (m *entryModel) rowLabels(e *schema.Effect, last *bookingSlot, from *sender) {
 	known := &m.bookings.labels
 	var crew, incident *label
 	if last.crew != 0 {

@@ -3,7 +3,7 @@ package column
 import (
 	"slices"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes the lines of an edit. A session stays on its line for as long as any of its edits
@@ -14,7 +14,7 @@ const lineNumberMax = 1 << 32
 
 // lines codes each by its number in the write's stream if it is new, or else by how recently its trail has had it.
 // An id without a counter doesn't say whose trail to take, so the stream has one too.
-func (m *model) lines(lines []state.Line, outline uint8, t *trail, counted bool) []state.Line {
+func (m *model) lines(lines []schema.Line, outline uint8, t *trail, counted bool) []schema.Line {
 	if m.v4 && outline > 1 {
 		return m.manyLines(lines, t)
 	}
@@ -24,7 +24,7 @@ func (m *model) lines(lines []state.Line, outline uint8, t *trail, counted bool)
 	stream, memo := uint64(m.lastStream.key), &m.lastStream.memo
 	for i := range lines {
 		l, code, back := &lines[i], numbered, 0
-		if number := state.LineNumber(stream, l.ID); !m.decoding && (number <= memo.line || number >= lineNumberMax) {
+		if number := schema.LineNumber(stream, l.ID); !m.decoding && (number <= memo.line || number >= lineNumberMax) {
 			if back = t.find(l.ID); back >= 0 {
 				code = inTrail + back
 			} else if back = memo.trail.find(l.ID); back >= 0 {
@@ -33,11 +33,11 @@ func (m *model) lines(lines []state.Line, outline uint8, t *trail, counted bool)
 				code = spelled
 			}
 		}
-		like := state.Line{Epoch: 1}
+		like := schema.Line{Epoch: 1}
 		switch code = m.count(colLine.when(counted), code, inTrail+len(t.lines)-1); code {
 		case numbered:
-			number := m.near(colLineNumber, memo.line+1, state.LineNumber(stream, l.ID))
-			like.ID, memo.line = state.LineID(stream, number), max(memo.line, number)
+			number := m.near(colLineNumber, memo.line+1, schema.LineNumber(stream, l.ID))
+			like.ID, memo.line = schema.LineID(stream, number), max(memo.line, number)
 		case spelled:
 			like.ID = m.bits(l.ID, 64)
 		case inStream:
@@ -46,7 +46,7 @@ func (m *model) lines(lines []state.Line, outline uint8, t *trail, counted bool)
 			like = t.remove(code - inTrail)
 			like.Epoch = max(like.Epoch, memo.trail.remove(memo.trail.find(like.ID)).Epoch)
 		}
-		*l = state.Line{ID: like.ID, Epoch: m.near(colEpoch.by(2*min(code, inTrail)+oneIf(counted)), like.Epoch, l.Epoch)}
+		*l = schema.Line{ID: like.ID, Epoch: m.near(colEpoch.by(2*min(code, inTrail)+oneIf(counted)), like.Epoch, l.Epoch)}
 		t.add(m, *l)
 		memo.trail.add(m, *l)
 	}
@@ -64,7 +64,7 @@ func (t *trail) find(id uint64) int {
 }
 
 // remove takes out the line that is so far back, if there is one.
-func (t *trail) remove(back int) (l state.Line) {
+func (t *trail) remove(back int) (l schema.Line) {
 	if at := len(t.lines) - 1 - back; back >= 0 && at >= 0 {
 		l = t.lines[at]
 		t.lines = slices.Delete(t.lines, at, at+1)
@@ -72,10 +72,10 @@ func (t *trail) remove(back int) (l state.Line) {
 	return l
 }
 
-func (t *trail) add(m *model, l state.Line) {
+func (t *trail) add(m *model, l schema.Line) {
 	const lineBytes = 16
-	if len(t.lines) >= 2*state.LinesMax {
-		t.lines = slices.Delete(t.lines, 0, state.LinesMax)
+	if len(t.lines) >= 2*schema.LinesMax {
+		t.lines = slices.Delete(t.lines, 0, schema.LinesMax)
 	}
 	t.lines = append(t.lines, l)
 	if len(t.lines) > t.peak {
@@ -87,12 +87,12 @@ func (t *trail) add(m *model, l state.Line) {
 
 // lists has the latest of those that a stream has had, one after another.
 type lists struct {
-	lines   []state.Line
+	lines   []schema.Line
 	dropped int // lines, from its front
 	latest  int // where that begins, counting the dropped ones
 }
 
-const listedLinesMax = 16 * state.LinesMax
+const listedLinesMax = 16 * schema.LinesMax
 
 // outlineOfLines returns what a head says of so many.
 func (m *model) outlineOfLines(n int) uint8 {
@@ -103,14 +103,14 @@ func (m *model) outlineOfLines(n int) uint8 {
 }
 
 // manyLines codes a list as runs of earlier ones.
-func (m *model) manyLines(lines []state.Line, t *trail) []state.Line {
+func (m *model) manyLines(lines []schema.Line, t *trail) []schema.Line {
 	stream, memo := uint64(m.lastStream.key), &m.lastStream.memo
 	known := &memo.lists
 	if t.listedIn != m.lastStream || t.list < known.dropped {
 		t.list = known.latest
 	}
 	count := m.near(colLineCount, uint64(t.listed), uint64(len(lines)))
-	if m.require(count <= state.LinesMax, "too many lines"); m.err != nil {
+	if m.require(count <= schema.LinesMax, "too many lines"); m.err != nil {
 		return lines[:0]
 	}
 	lines = resize(lines, int(count))
@@ -123,8 +123,8 @@ func (m *model) manyLines(lines []state.Line, t *trail) []state.Line {
 			from, n = longestRun(known.lines, rest, next)
 		}
 		if n = m.runLength(colLineRun.by(step), n, len(rest)); n == 0 {
-			number := m.near(colLineNumber.by(1), memo.line, state.LineNumber(stream, rest[0].ID))
-			rest[0] = state.Line{ID: state.LineID(stream, number), Epoch: m.number(colEpoch.by(8), rest[0].Epoch)}
+			number := m.near(colLineNumber.by(1), memo.line, schema.LineNumber(stream, rest[0].ID))
+			rest[0] = schema.Line{ID: schema.LineID(stream, number), Epoch: m.number(colEpoch.by(8), rest[0].Epoch)}
 			if rest, step = rest[1:], afterNew; number < lineNumberMax {
 				memo.line = max(memo.line, number)
 			}
@@ -137,7 +137,7 @@ func (m *model) manyLines(lines []state.Line, t *trail) []state.Line {
 		run := known.lines[at:][:n]
 		rise = m.near(colEpoch.by(9+step), rise, rest[0].Epoch-run[0].Epoch)
 		for i, l := range run {
-			rest[i] = state.Line{ID: l.ID, Epoch: l.Epoch + rise}
+			rest[i] = schema.Line{ID: l.ID, Epoch: l.Epoch + rise}
 		}
 		repeats, t.list = n == len(lines) && rise == 0, known.dropped+int(at)
 		rest, next, step = rest[n:], int(at)+n, afterRun
@@ -158,7 +158,7 @@ func (m *model) runLength(col column, n, most int) int {
 }
 
 // longestRun finds the most lines with which a list begins, and whose epochs have all risen alike. It prefers the likely place, and then later ones.
-func longestRun(known, lines []state.Line, likely int) (from, n int) {
+func longestRun(known, lines []schema.Line, likely int) (from, n int) {
 	try := func(at int) {
 		run, same := known[at:], 0
 		for same < min(len(run), len(lines)) && run[same].ID == lines[same].ID && lines[same].Epoch-run[same].Epoch == lines[0].Epoch-run[0].Epoch {
@@ -178,7 +178,7 @@ func longestRun(known, lines []state.Line, likely int) (from, n int) {
 }
 
 // add returns where the lines begin.
-func (l *lists) add(m *model, lines []state.Line) int {
+func (l *lists) add(m *model, lines []schema.Line) int {
 	const lineBytes = 16
 	if len(l.lines)+len(lines) > listedLinesMax {
 		l.lines, l.dropped = slices.Delete(l.lines, 0, listedLinesMax/2), l.dropped+listedLinesMax/2

@@ -6,7 +6,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/release"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // A model is what one end of a connection has learned from the messages so far. Its own methods
@@ -23,11 +24,11 @@ type model struct {
 	streams   dictionary[bayou.Stream, streamMemo]
 	clients   dictionary[string, clientMemo]
 	authors   dictionary[authorKey, trail]
-	keys      dictionary[state.KeyID, struct{}]
+	keys      dictionary[schema.KeyID, struct{}]
 	resources dictionary[string, resourceMemo]
 	kinds     dictionary[string, kindMemo]
 	shifts    dictionary[[2]int32, struct{}] // of fallbacks, with their limits
-	lengths   dictionary[state.Minute, struct{}]
+	lengths   dictionary[schema.Minute, struct{}]
 	labels    names // names, sites, crews, incidents, kinds and tags
 	stems     dictionary[string, stemMemo]
 	words     names
@@ -44,7 +45,7 @@ type model struct {
 	lastStream   *stream
 	lastAuthor   *author
 	newStem      *term[string, stemMemo] // of the resource that has just been spelled
-	lastPlace    state.Point
+	lastPlace    geo.Point
 	lastUUIDTime uint64
 	usualStart   int64    // a slow average, in minutes
 	noKind       kindMemo // for resources whose kind is not known

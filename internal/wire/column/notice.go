@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes notices. The usual one follows the row of a book or an amend, and has one answer, the write's own,
@@ -20,15 +20,15 @@ type noticeHead struct {
 	ofRow, ofOther             bool // its booking is that of the row before it, or is spelled, and else is the write's id
 	owned, labelled, by, acked bool
 	givesUp                    bool
-	kind                       state.ChangeKind
-	cause                      state.Cause
+	kind                       schema.ChangeKind
+	cause                      schema.Cause
 	asked, awaited, answers    uint8
 	first                      answerHead
 }
 
 // An answerHead is the outline of an answer.
 type answerHead struct {
-	says                          state.Saying
+	says                          schema.Saying
 	doubtful, ofBook, own, stands bool
 	aside                         bool
 	ofThis, ofAnother             bool // which edit it answers, if any
@@ -40,24 +40,24 @@ type answerHead struct {
 func spellNoticeHead(m *model, h noticeHead) noticeHead {
 	return noticeHead{
 		ofRow: m.bit(h.ofRow), ofOther: m.bit(h.ofOther), owned: m.bit(h.owned), labelled: m.bit(h.labelled), by: m.bit(h.by), acked: m.bit(h.acked),
-		givesUp: m.bit(h.givesUp), kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8), asked: small(m, h.asked, state.SlotsMax),
-		awaited: small(m, h.awaited, state.AwaitedMax), answers: small(m, h.answers, state.AnswersMax), first: spellAnswerHead(m, h.first),
+		givesUp: m.bit(h.givesUp), kind: small(m, h.kind, schema.Diverted), cause: small(m, h.cause, math.MaxUint8), asked: small(m, h.asked, schema.SlotsMax),
+		awaited: small(m, h.awaited, schema.AwaitedMax), answers: small(m, h.answers, schema.AnswersMax), first: spellAnswerHead(m, h.first),
 	}
 }
 
 func spellAnswerHead(m *model, h answerHead) answerHead {
 	return answerHead{
-		says: small(m, h.says, state.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
+		says: small(m, h.says, schema.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
 		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
-		aside: m.bit(h.aside), slots: small(m, h.slots, state.SlotsMax), source: m.spellSource(h.source),
+		aside: m.bit(h.aside), slots: small(m, h.slots, schema.SlotsMax), source: m.spellSource(h.source),
 	}
 }
 
-func (m *entryModel) answerHeadOf(a *state.Answer, id string) answerHead {
-	ofThis := a.Request != 0 && a.Request == state.NameHash(id)
+func (m *entryModel) answerHeadOf(a *schema.Answer, id string) answerHead {
+	ofThis := a.Request != 0 && a.Request == schema.NameHash(id)
 	h := answerHead{
 		says: a.Says, doubtful: a.Doubtful, ofBook: a.OfBook, aside: a.Aside, own: a.Own, stands: a.Stands, ofThis: ofThis, ofAnother: a.Request != 0 && !ofThis,
-		forEver: a.Until == state.MinuteMax, until: a.Until != 0 && a.Until != state.MinuteMax, given: a.To != state.Credentials{}, slots: uint8(len(a.Slots)),
+		forEver: a.Until == schema.MinuteMax, until: a.Until != 0 && a.Until != schema.MinuteMax, given: a.To != schema.Credentials{}, slots: uint8(len(a.Slots)),
 	}
 	if h.source = m.sourceOf(a.Slots); h.source != slotsSpelled {
 		h.slots = 0
@@ -65,7 +65,7 @@ func (m *entryModel) answerHeadOf(a *state.Answer, id string) answerHead {
 	return h
 }
 
-func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
+func (m *entryModel) noticeHeadOf(e *schema.Effect, id string) noticeHead {
 	n := &e.Notice
 	h := noticeHead{
 		ofRow: n.Booking != "" && n.Booking == m.rowID, ofOther: n.Booking != "" && n.Booking != m.rowID,
@@ -78,18 +78,18 @@ func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
 	return h
 }
 
-func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
+func (m *entryModel) notice(e *schema.Effect, id string, from *sender) {
 	var h noticeHead
 	if !m.decoding {
 		h = m.noticeHeadOf(e, id)
 	}
-	circumstance := 1 + (int(m.result.Outcome)<<2 | oneIf(m.result.Cause != state.CauseNone)<<1 | oneIf(m.rowID != ""))
+	circumstance := 1 + (int(m.result.Outcome)<<2 | oneIf(m.result.Cause != schema.CauseNone)<<1 | oneIf(m.rowID != ""))
 	if m.v4 {
 		circumstance += 32 * oneIf(m.lastStream.memo.pending)
 	}
 	h = m.noticeHeads.code(m.model, colNotice.by(circumstance), h, nil, spellNoticeHead).key
 	if m.rowID == "" {
-		m.lastStream.memo.pending = h.first.says == state.SaysUnknown
+		m.lastStream.memo.pending = h.first.says == schema.SaysUnknown
 	}
 	n := &e.Notice
 	if n.Kind, n.Cause, n.GivesUp = h.kind, h.cause, h.givesUp; h.ofRow {
@@ -112,10 +112,10 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	n.Awaited, e.Outages = m.answerNames(resize(n.Awaited, int(h.awaited))), m.outages(h.acked, e.Outages)
 }
 
-func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
+func (m *entryModel) answer(a *schema.Answer, h answerHead, id, booking string) {
 	const answerBytes = 1
 	given := *a
-	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
+	*a = schema.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
 	if h.source == slotsSpelled {
 		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
@@ -125,28 +125,28 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	s := m.lastStream
 	if !h.own {
 		p := m.answerPlace(&given, cmp.Or(booking, id))
-		s, a.Position, a.Commit = p.stream, state.Position{Stream: uint64(p.stream.key), Seq: p.seq}, p.commit
+		s, a.Position, a.Commit = p.stream, schema.Position{Stream: uint64(p.stream.key), Seq: p.seq}, p.commit
 	}
 	if h.given {
 		s.memo.given = m.credentials(colGiven.by(1), given.To, s.memo.given)
 		a.To = s.memo.given.key
 	}
 	if h.ofThis {
-		a.Request = state.NameHash(id)
+		a.Request = schema.NameHash(id)
 	} else if h.ofAnother {
 		a.Request = uint32(m.bits(uint64(given.Request), 32))
 	}
 	if h.forEver {
-		a.Until = state.MinuteMax
+		a.Until = schema.MinuteMax
 	} else if h.until {
 		a.Until = m.until(given.Until, h.says)
 	}
-	m.lastEnd = cmp.Or(a.Until%state.MinuteMax, state.EndOf(a.Slots))
+	m.lastEnd = cmp.Or(a.Until%schema.MinuteMax, schema.EndOf(a.Slots))
 }
 
 // until codes when an answer lapses. That is mostly an end that the booking has or had, or else a little after the latest of those.
-func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
-	ends := [...]state.Minute{m.rowEnd, m.bookings.end(&m.former), m.lastEnd}
+func (m *entryModel) until(at schema.Minute, says schema.Saying) schema.Minute {
+	ends := [...]schema.Minute{m.rowEnd, m.bookings.end(&m.former), m.lastEnd}
 	if q := m.reply.asked; q != nil && m.v4 && len(q.Needs) > 0 && m.flag(colMoment.by(3), at == reachOf(q.Needs)) {
 		return reachOf(q.Needs)
 	}
@@ -157,15 +157,15 @@ func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
 		return ends[i-1]
 	}
 	from := cmp.Or(int64(ends[0]), m.usualStart/60*60)
-	return state.Minute(from + m.split(colMoment.by(16+circumstance), colMoment.by(2), 60, int64(at)-from))
+	return schema.Minute(from + m.split(colMoment.by(16+circumstance), colMoment.by(2), 60, int64(at)-from))
 }
 
 // reachOf returns the latest end that some needs could get.
-func reachOf(needs []booking.Need) (end state.Minute) {
+func reachOf(needs []booking.Need) (end schema.Minute) {
 	for _, n := range needs {
 		end = max(end, n.End)
 		for _, f := range n.Else {
-			end = max(end, n.End+state.Minute(max(f.Shift, f.Until, 0)))
+			end = max(end, n.End+schema.Minute(max(f.Shift, f.Until, 0)))
 		}
 	}
 	return end
@@ -183,12 +183,12 @@ type answerPlace struct {
 type answerPlaces []answerPlace
 
 // answerPlace codes the place of an earlier answer. That is mostly the booking's last row. Otherwise, bookings with neighbouring ids were mostly answered close together.
-func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
+func (m *entryModel) answerPlace(a *schema.Answer, booking string) answerPlace {
 	const places = 1 << 12
 	if f := &m.former; f.stream != 0 {
 		s := m.bookings.streams.term(uint32(f.stream))
 		seq := s.memo.seq - uint64(uint32(s.memo.seq)-f.seq)
-		if m.flag(colAnswerStream.by(2), a.Position == state.Position{Stream: uint64(s.key), Seq: seq}) {
+		if m.flag(colAnswerStream.by(2), a.Position == schema.Position{Stream: uint64(s.key), Seq: seq}) {
 			number := m.tally - uint64(uint32(m.tally)-f.entry)
 			m.skipped = m.near(colAnswered.by(2), m.skipped, a.Commit-number)
 			return answerPlace{stream: s, seq: seq, commit: m.skipped + number}
@@ -216,12 +216,12 @@ func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
 }
 
 // answerName codes the position of a copy, which is mostly a recent write of a stream that the link has carried.
-func (m *model) answerName(p state.Position) state.Position {
+func (m *model) answerName(p schema.Position) schema.Position {
 	s := m.streams.code(m, colAnswerStream, bayou.Stream(p.Stream), m.lastStream, (*model).spellStream)
-	return state.Position{Stream: uint64(s.key), Seq: m.near(colAnswerSeq, s.memo.seq, p.Seq)}
+	return schema.Position{Stream: uint64(s.key), Seq: m.near(colAnswerSeq, s.memo.seq, p.Seq)}
 }
 
-func (m *model) answerNames(names []state.Position) []state.Position {
+func (m *model) answerNames(names []schema.Position) []schema.Position {
 	m.expand(2 * len(names))
 	for i := range names {
 		names[i] = m.answerName(names[i])
@@ -230,11 +230,11 @@ func (m *model) answerNames(names []state.Position) []state.Position {
 }
 
 // someSlots returns an encoder's own, or else room for so many until the next entry.
-func (m *entryModel) someSlots(given []state.Slot, n int) []state.Slot {
+func (m *entryModel) someSlots(given []schema.Slot, n int) []schema.Slot {
 	if len(given) == n {
 		return given
 	}
-	m.room = append(m.room, make([]state.Slot, n)...)
+	m.room = append(m.room, make([]schema.Slot, n)...)
 	return slices.Clip(m.room[len(m.room)-n:])
 }
 
@@ -242,7 +242,7 @@ var likeColumns = claimColumns{colLikeHour, colLikeMinute, colLikeLength}
 
 // slotsLike codes the slots of an answer about a booking, each beside the claim in its place, as far as there are any.
 // Without those it looks for what the booking had last, if the booking may be known.
-func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool) []state.Slot {
+func (m *model) slotsLike(like []claim, slots []schema.Slot, booking string, known bool) []schema.Slot {
 	const sameResource, sameWindow, choiceShift = 1, 2, 2
 	var c claim
 	for i := range slots {

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/long"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
@@ -87,8 +88,8 @@ func TestWholeSegmentsArriveBesideRepliesOnEveryLink(t *testing.T) {
 func TestNumbersOutliveAFullGlossary(t *testing.T) {
 	entries := make([]bayou.Entry, 12_000)
 	for i := range entries {
-		row := state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Crew: fmt.Sprintf("%0200d", i*(i%2)), Incident: fmt.Sprint(i / 7 % 5)}
-		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
+		row := schema.Effect{Kind: schema.PutBooking, Status: schema.StatusCancelled, Crew: fmt.Sprintf("%0200d", i*(i%2)), Incident: fmt.Sprint(i / 7 % 5)}
+		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&schema.Result{Effects: []schema.Effect{row}}).Encode()}
 	}
 	var l link
 	if l.carryNumbered(t, asSegments(entries, 200)); l.unnumbered != 1 {
@@ -99,8 +100,8 @@ func TestNumbersOutliveAFullGlossary(t *testing.T) {
 func TestAFullVocabularyStartsAfresh(t *testing.T) {
 	entries := make([]bayou.Entry, 9000)
 	for i := range entries {
-		row := state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Note: strings.Join(strings.Split("abcdefgh ", ""), fmt.Sprint(i, " "))}
-		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
+		row := schema.Effect{Kind: schema.PutBooking, Status: schema.StatusCancelled, Note: strings.Join(strings.Split("abcdefgh ", ""), fmt.Sprint(i, " "))}
+		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&schema.Result{Effects: []schema.Effect{row}}).Encode()}
 	}
 	var l link
 	if l.carryNumbered(t, asSegments(entries, 200)); l.unnumbered > 0 {
@@ -117,11 +118,11 @@ func TestOtherIDsCostPatternsNoMoreThanColumns(t *testing.T) {
 	} {
 		entries := make([]bayou.Entry, 40_000)
 		for i := range entries {
-			row := state.Effect{Kind: state.PutBooking, Status: state.StatusRefused}
+			row := schema.Effect{Kind: schema.PutBooking, Status: schema.StatusRefused}
 			if i%4 == 3 {
-				row.Status, row.Booking = state.StatusCancelled, id(i-1-4*w.rng.IntN(1+min(i/4, 20)))
+				row.Status, row.Booking = schema.StatusCancelled, id(i-1-4*w.rng.IntN(1+min(i/4, 20)))
 			}
-			entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: id(i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
+			entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: id(i), Result: (&schema.Result{Effects: []schema.Effect{row}}).Encode()}
 		}
 		patterns, columns, e := new(link).carry(t, asCommits(entries, 4000)...), 0, new(column.Encoder)
 		for _, m := range asCommits(entries, 4000) {

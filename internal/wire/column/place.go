@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 // This file codes places from link version 4 on. Most repeat one that the link has carried for the same unit.
@@ -13,20 +14,20 @@ import (
 type (
 	area     = term[int32, areaMemo]
 	areaMemo struct {
-		middle state.Point
+		middle geo.Point
 		places int32                         // on how many that rests
 		units  []*term[string, resourceMemo] // the first with each stem
 	}
 )
 
 const (
-	areaRadius       = state.Degree * 45 / 100
+	areaRadius       = geo.Degree * 45 / 100
 	areasSearchedMax = 128
 	sortsMax         = 8
 )
 
 // apart returns the square of a distance, in the middle latitudes.
-func apart(a, b state.Point) int64 {
+func apart(a, b geo.Point) int64 {
 	north, east := (int64(a.Lat)-int64(b.Lat))/4, (int64(a.Lon)-int64(b.Lon))*3/16
 	return north*north + east*east
 }
@@ -40,8 +41,8 @@ func areaOf(r *resource) *area {
 }
 
 // findArea returns one that has a place, or nil.
-func (m *model) findArea(p state.Point, likely *area) (found *area) {
-	least := apart(state.Point{}, state.Point{Lat: areaRadius})
+func (m *model) findArea(p geo.Point, likely *area) (found *area) {
+	least := apart(geo.Point{}, geo.Point{Lat: areaRadius})
 	if likely != nil && apart(p, likely.memo.middle) < least {
 		return likely
 	}
@@ -54,7 +55,7 @@ func (m *model) findArea(p state.Point, likely *area) (found *area) {
 }
 
 // locate codes a place that is at or near a unit. It may be one of those that are likely, or close to the first of them.
-func (m *model) locate(col column, r *resource, p state.Point, likely ...state.Point) (_ state.Point, spelled bool) {
+func (m *model) locate(col column, r *resource, p geo.Point, likely ...geo.Point) (_ geo.Point, spelled bool) {
 	const onGrid, beside, listed = 1, 2, 4
 	form, guess, key := 0, areaOf(r), int32(-1)
 	if !m.decoding {
@@ -85,7 +86,7 @@ func (m *model) locate(col column, r *resource, p state.Point, likely ...state.P
 // learnPlaces notes where a reply's request has its units, since their substitutes are near them.
 func (m *model) learnPlaces(needs []booking.Need) {
 	for i := range needs {
-		if n := &needs[i]; n.Place != (state.Point{}) {
+		if n := &needs[i]; n.Place != (geo.Point{}) {
 			if r := m.knownResource(n.Resource); r.memo.area == nil {
 				a := m.findArea(n.Place, areaOf(r))
 				if a == nil {
@@ -98,7 +99,7 @@ func (m *model) learnPlaces(needs []booking.Need) {
 }
 
 // settle notes where a unit is. Units of one sort at one fire stand in for each other.
-func (m *model) settle(r *resource, a *area, p state.Point) {
+func (m *model) settle(r *resource, a *area, p geo.Point) {
 	const inertia = 64
 	middle, places := &a.memo.middle, min(a.memo.places+1, inertia)
 	middle.Lat, middle.Lon, a.memo.places = middle.Lat+(p.Lat-middle.Lat)/places, middle.Lon+(p.Lon-middle.Lon)/places, places
@@ -117,7 +118,7 @@ func (m *model) settle(r *resource, a *area, p state.Point) {
 }
 
 // offset codes a place by its distance from another. Devices seldom give the seventh decimal, so that has its own column.
-func (m *model) offset(sort int, onGrid bool, from, p state.Point) state.Point {
+func (m *model) offset(sort int, onGrid bool, from, p geo.Point) geo.Point {
 	axis := func(col column, from, v int32) int32 {
 		if onGrid {
 			return int32(m.near(col, uint64(from/booking.PlaceGrid), uint64(v/booking.PlaceGrid))) * booking.PlaceGrid
@@ -125,23 +126,23 @@ func (m *model) offset(sort int, onGrid bool, from, p state.Point) state.Point {
 		return from/10*10 + int32(m.split(col, colLastDigit, 10, int64(v)-int64(from/10*10)))
 	}
 	sort = 4*sort + 2*oneIf(onGrid)
-	return state.Point{Lat: axis(colDegrees.by(sort), from.Lat, p.Lat), Lon: axis(colDegrees.by(sort+1), from.Lon, p.Lon)}
+	return geo.Point{Lat: axis(colDegrees.by(sort), from.Lat, p.Lat), Lon: axis(colDegrees.by(sort+1), from.Lon, p.Lon)}
 }
 
 // move codes the new position of a unit.
-func (m *model) move(r *resource, p state.Point) state.Point {
+func (m *model) move(r *resource, p geo.Point) geo.Point {
 	if !m.v4 {
 		r.memo.at = m.place(r, r.memo.at, p)
-	} else if p, moved := m.locate(colPlace.when(r.memo.at != state.Point{}), r, p, r.memo.at); moved {
+	} else if p, moved := m.locate(colPlace.when(r.memo.at != geo.Point{}), r, p, r.memo.at); moved {
 		r.memo.at, r.memo.was = p, r.memo.at
 	}
 	return r.memo.at
 }
 
 // hint codes where a write's replica had a unit. That replica may have yet to hear of the last move.
-func (m *model) hint(r *resource, p state.Point) state.Point {
+func (m *model) hint(r *resource, p geo.Point) geo.Point {
 	memo := &r.memo
-	col := colPlace.by(2 + oneIf(memo.at != state.Point{}) + oneIf(memo.was != state.Point{}))
+	col := colPlace.by(2 + oneIf(memo.at != geo.Point{}) + oneIf(memo.was != geo.Point{}))
 	p, moved := m.locate(col, r, p, booking.OnGrid(memo.at), booking.OnGrid(memo.was))
 	if moved {
 		memo.at, memo.was = p, memo.at
@@ -150,7 +151,7 @@ func (m *model) hint(r *resource, p state.Point) state.Point {
 }
 
 // namedPlace returns the first that the fallbacks of some needs have, or nil.
-func namedPlace(needs ...booking.Need) *state.Point {
+func namedPlace(needs ...booking.Need) *geo.Point {
 	for _, n := range needs {
 		for i := range n.Else {
 			if near := n.Else[i].Near; near != nil {
@@ -161,11 +162,11 @@ func namedPlace(needs ...booking.Need) *state.Point {
 	return nil
 }
 
-func namesUnit(s state.Slot) bool { return s.Resource != "" && s.Choice == 0 }
+func namesUnit(s schema.Slot) bool { return s.Resource != "" && s.Choice == 0 }
 
 // arePlaces reports whether a text has just a point for each unit that a want names.
-func arePlaces(text string, w *state.Want) bool {
-	in := state.ReadRow(text)
+func arePlaces(text string, w *schema.Want) bool {
+	in := schema.ReadRow(text)
 	for _, s := range w.Asked {
 		if namesUnit(s) {
 			in.Point()
@@ -175,8 +176,8 @@ func arePlaces(text string, w *state.Want) bool {
 }
 
 // wantedPlaces codes such a text, and appends it to b. Each place is where the crew said that it was, or else where its unit had been.
-func (m *entryModel) wantedPlaces(b []byte, text string, w *state.Want) []byte {
-	in := state.ReadRow(text)
+func (m *entryModel) wantedPlaces(b []byte, text string, w *schema.Want) []byte {
+	in := schema.ReadRow(text)
 	for _, s := range w.Asked {
 		if !namesUnit(s) {
 			continue
@@ -184,7 +185,7 @@ func (m *entryModel) wantedPlaces(b []byte, text string, w *state.Want) []byte {
 		r, p := m.knownResource(s.Resource), in.Point()
 		memo, spelled := &r.memo, false
 		if n := m.reply.needOf(s.Resource); n == nil {
-			p, spelled = m.locate(colPlace.by(6+oneIf(memo.at != state.Point{})), r, p, memo.at, memo.asked, booking.OnGrid(memo.at), booking.OnGrid(memo.was))
+			p, spelled = m.locate(colPlace.by(6+oneIf(memo.at != geo.Point{})), r, p, memo.at, memo.asked, booking.OnGrid(memo.at), booking.OnGrid(memo.was))
 		} else if near := namedPlace(*n); near != nil {
 			p, _ = m.locate(colPlace.by(9), r, p, *near)
 		} else {
@@ -193,7 +194,7 @@ func (m *entryModel) wantedPlaces(b []byte, text string, w *state.Want) []byte {
 		if spelled {
 			memo.asked = p
 		}
-		b = state.AppendPoint(b, p)
+		b = schema.AppendPoint(b, p)
 	}
 	return b
 }

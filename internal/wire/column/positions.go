@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes the positions that a write of an earlier release came after, and those of its fence.
@@ -13,8 +13,8 @@ import (
 // A trail is what some session had last.
 type trail struct {
 	positions []bayou.Name
-	lines     []state.Line // the latest last
-	peak      int          // the most of those that there have been
+	lines     []schema.Line // the latest last
+	peak      int           // the most of those that there have been
 
 	// Its last list of many lines.
 	listedIn     *stream

@@ -8,7 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -35,10 +35,10 @@ func changesOfLongSessions(streams int) (writes, commits []wire.Message) {
 			}
 			after[who] = names
 			name, id := bayou.Name{Stream: bayou.Stream(1 + n/5), Seq: uint64(1 + n%5*perMessage + i)}, fmt.Sprintf("crew-%d:%d", who, (n*perMessage+i)/sessions)
-			r, res := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-1"}, Copy: booking.Copy{After: names}}, state.Result{Old: true, Outcome: state.Applied}
-			fence := &res.Add(state.AddFence).Fence
+			r, res := booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T-1"}, Copy: booking.Copy{After: names}}, schema.Result{Old: true, Outcome: schema.Applied}
+			fence := &res.Add(schema.AddFence).Fence
 			for _, p := range names {
-				fence.UpTo = append(fence.UpTo, state.Position{Stream: uint64(p.Stream), Seq: p.Seq})
+				fence.UpTo = append(fence.UpTo, schema.Position{Stream: uint64(p.Stream), Seq: p.Seq})
 			}
 			ws = append(ws, &bayou.Write{Name: name, ID: id, Body: r.Encode()})
 			block.Entries = append(block.Entries, bayou.Entry{Name: name, ID: id, Result: res.Encode()})

@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes a reply, which is an entry whose write has crossed the other way. Each field is first compared with what
@@ -109,7 +109,7 @@ func asAsked[T comparable](m *entryModel, col column, field *T, asked T) bool {
 	return same
 }
 
-func (m *entryModel) sourceOf(slots []state.Slot) slotSource {
+func (m *entryModel) sourceOf(slots []schema.Slot) slotSource {
 	switch q := m.reply.asked; {
 	case q == nil || len(slots) == 0:
 	case slices.Equal(slots, q.Shown.Slots):
@@ -121,7 +121,7 @@ func (m *entryModel) sourceOf(slots []state.Slot) slotSource {
 }
 
 // askedSlots codes slots whose source is the request.
-func (m *entryModel) askedSlots(source slotSource, slots []state.Slot) []state.Slot {
+func (m *entryModel) askedSlots(source slotSource, slots []schema.Slot) []schema.Slot {
 	q := m.reply.asked
 	if m.require(q != nil, "slots of no request"); q == nil {
 		return slots[:0]
@@ -140,7 +140,7 @@ func (m *entryModel) askedSlots(source slotSource, slots []state.Slot) []state.S
 	return slots
 }
 
-func (m *entryModel) askedSlot(q *booking.Request, need int, slot state.Slot) state.Slot {
+func (m *entryModel) askedSlot(q *booking.Request, need int, slot schema.Slot) schema.Slot {
 	n, shown := &q.Needs[need], 0
 	if need < len(q.Shown.Slots) {
 		if len(q.Needs) > 1 && asAsked(m, colAskedSlot, &slot, q.Shown.Slots[need]) {
@@ -169,7 +169,7 @@ func (m *model) knownResource(id string) *resource {
 }
 
 // askedLabels codes whether a row has the request's crew and incident, and if so returns them.
-func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *label) {
+func (m *entryModel) askedLabels(e *schema.Effect) (crew, incident *label) {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
 		return nil, nil
@@ -196,7 +196,7 @@ func (r *replyModel) needOf(resource string) *booking.Need {
 	return nil
 }
 
-func (m *entryModel) askedLines(e *state.Effect, outline uint8) bool {
+func (m *entryModel) askedLines(e *schema.Effect, outline uint8) bool {
 	q := m.reply.asked
 	same := q != nil && outline == m.outlineOfLines(len(q.Lines)) && m.flag(colAskedLines, slices.Equal(e.Lines, q.Lines))
 	if same {
@@ -206,7 +206,7 @@ func (m *entryModel) askedLines(e *state.Effect, outline uint8) bool {
 	return same
 }
 
-func (m *entryModel) askedResource(r *state.Resource) bool {
+func (m *entryModel) askedResource(r *schema.Resource) bool {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Put {
 		return false

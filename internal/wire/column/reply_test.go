@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -117,7 +117,7 @@ func FuzzReply(f *testing.F) {
 		f.Add(ws[i].Body, entries[i].Result, frame)
 	}
 	f.Fuzz(func(t *testing.T, body, result string, frame []byte) {
-		if len(body) > booking.BodyMax || len(result) > state.ResultMax {
+		if len(body) > booking.BodyMax || len(result) > schema.ResultMax {
 			t.Skip()
 		}
 		copies := make([]*bayou.Write, 16)

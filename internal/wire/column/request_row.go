@@ -6,17 +6,17 @@ import (
 	"strings"
 
 	"emberline/internal/booking"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // This file codes the row of a request, from link version 4 on. Results have one for the time that an amend has lost, and for a book that its cancel has overtaken.
 
 // cutPlaces returns the want of a request's row as a PutWant would have it, and its places. It reports false for an unusual row.
-func cutPlaces(q *state.RequestRow) (w state.Want, places string, ok bool) {
-	if slices.ContainsFunc(q.Asked, func(s state.Slot) bool { return s.Resource == "" }) {
+func cutPlaces(q *schema.RequestRow) (w schema.Want, places string, ok bool) {
+	if slices.ContainsFunc(q.Asked, func(s schema.Slot) bool { return s.Resource == "" }) {
 		return w, "", false
 	}
-	var short state.Want
+	var short schema.Want
 	booking.SetNeeds(&short, booking.NeedsOf(&q.Want))
 	places, ok = strings.CutPrefix(q.Searches, short.Searches)
 	w = q.Want
@@ -24,10 +24,10 @@ func cutPlaces(q *state.RequestRow) (w state.Want, places string, ok bool) {
 	return w, places, ok && q.MovedTo == nil && len(q.Others) == 0 && wantHasColumns(&w) && (places == "" || arePlaces(places, &w))
 }
 
-func (m *entryModel) requestRow(e *state.Effect, h wantHead, id string, from *sender) {
+func (m *entryModel) requestRow(e *schema.Effect, h wantHead, id string, from *sender) {
 	var places string
 	if m.decoding {
-		e.RequestRow = new(state.RequestRow)
+		e.RequestRow = new(schema.RequestRow)
 	} else {
 		e.RequestRow.Want, places, _ = cutPlaces(e.RequestRow)
 	}
@@ -49,8 +49,8 @@ func (m *entryModel) requestRow(e *state.Effect, h wantHead, id string, from *se
 // A speaker is the part of a word that its neighbours in a row mostly share.
 type speaker struct {
 	client uint32
-	parts  state.Parts
-	until  state.Minute
+	parts  schema.Parts
+	until  schema.Minute
 }
 
 type (
@@ -64,13 +64,13 @@ type (
 func spellHash(m *model, hash uint32) uint32 { return uint32(m.bits(uint64(hash), 32)) }
 
 func spellSpeaker(m *model, s speaker) speaker {
-	return speaker{spellHash(m, s.client), small(m, s.parts, math.MaxUint8), state.Minute(m.number(m.rare(), uint64(s.until)))}
+	return speaker{spellHash(m, s.client), small(m, s.parts, math.MaxUint8), schema.Minute(m.number(m.rare(), uint64(s.until)))}
 }
 
 // keptWords codes what a row remembers of some writes. That is mostly one of the same sender, with a word for each of its lines.
-func (m *entryModel) keptWords(q *state.RequestRow, from *sender) {
-	words := q.KeptWords(m.spoken[:0])
-	words = resize(words, m.count(colKeptWord.by(1), len(words), state.KeptWordsMax))
+func (m *entryModel) keptWords(q *schema.RequestRow, from *sender) {
+	words := append(m.spoken[:0], q.Words...)
+	words = resize(words, m.count(colKeptWord.by(1), len(words), schema.KeptWordsMax))
 	m.expand(len(words))
 	memo := &from.memo
 	counter, next, rise := from.key.client.memo.counter, &memo.firstLine, uint64(0)
@@ -91,6 +91,6 @@ func (m *entryModel) keptWords(q *state.RequestRow, from *sender) {
 		w.Counter, w.Line, w.Epoch = counter, line.key, line.memo.epoch
 	}
 	if m.spoken = words; m.decoding {
-		q.SetKeptWords(words)
+		q.Words = append([]schema.KeptWord{}, words...)
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"emberline/internal/state"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 )
 
 type (
@@ -14,10 +15,10 @@ type (
 
 	// A unit is what is known of a resource.
 	unit struct {
-		tags   []string    // as last put
-		at     state.Point // likewise; zero if it never was
-		was    state.Point // before that
-		asked  state.Point // the last other place at which a crew has wanted it
+		tags   []string  // as last put
+		at     geo.Point // likewise; zero if it never was
+		was    geo.Point // before that
+		asked  geo.Point // the last other place at which a crew has wanted it
 		stem   *term[string, stemMemo]
 		area   *area
 		kind   *kind // as last put, or else as last searched for in its stead
@@ -49,9 +50,9 @@ const (
 // They are likely to do so again, and to be close together.
 type circle struct {
 	members []*term[string, resourceMemo]
-	at      state.Point // about the middle of the places given for them
-	area    *area       // of the last that was located
-	places  int32       // on how many that rests
+	at      geo.Point // about the middle of the places given for them
+	area    *area     // of the last that was located
+	places  int32     // on how many that rests
 
 	few [3]*term[string, resourceMemo] // room for the first members
 }
@@ -106,7 +107,7 @@ func (m *model) acquaint(a, b *resource) {
 }
 
 // notePlace moves the circle's middle toward a place. Far ones count only when they keep coming.
-func (c *circle) notePlace(p state.Point) {
+func (c *circle) notePlace(p geo.Point) {
 	const far, placesMax = 4_000_000, 15 // 0.4 degrees
 	north, east := int64(p.Lat)-int64(c.at.Lat), int64(p.Lon)-int64(c.at.Lon)
 	if max(north, -north, east, -east) > far {
@@ -189,7 +190,7 @@ const (
 	putAltered   // its kind and tags follow
 )
 
-func (m *model) put(p *state.Resource) {
+func (m *model) put(p *schema.Resource) {
 	r := m.resource(colResource, p.ID, nil)
 	var flags byte
 	if p.InService {
@@ -201,12 +202,12 @@ func (m *model) put(p *state.Resource) {
 	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
 		const stringBytes = 16
 		r.memo.kind = m.kind(p.Kind)
-		p.Tags = resize(p.Tags, m.count(m.since4(colPut.by(1), colRare), len(p.Tags), state.TagsMax))
+		p.Tags = resize(p.Tags, m.count(m.since4(colPut.by(1), colRare), len(p.Tags), schema.TagsMax))
 		m.tags(r, p.Tags)
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
 	}
-	*p = state.Resource{
+	*p = schema.Resource{
 		ID: r.key, Kind: r.memo.kind.key, At: m.move(r, p.At),
 		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
 	}
@@ -214,7 +215,7 @@ func (m *model) put(p *state.Resource) {
 
 // place is for link versions up to 3. It codes p by its distance from a like one, or if that is zero from r's circle. Devices seldom give
 // the seventh decimal, so that has its own column.
-func (m *model) place(r *resource, like, p state.Point) state.Point {
+func (m *model) place(r *resource, like, p geo.Point) geo.Point {
 	c := circleOf(r)
 	from := cmp.Or(like, c.at, m.lastPlace)
 	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 // An entryModel codes the entries of blocks, and remembers what only they have.
@@ -18,7 +18,7 @@ type entryModel struct {
 	attributeHeads dictionary[attributesHead, struct{}]
 	speakers       dictionary[speaker, struct{}]
 	wordLines      dictionary[uint32, wordLineMemo]
-	given          dictionary[state.Credentials, struct{}]
+	given          dictionary[schema.Credentials, struct{}]
 	answered       answerPlaces
 	reply          replyModel
 	lastAt         uint64
@@ -27,24 +27,24 @@ type entryModel struct {
 	lastAnswered   uint64 // the commit that an answer named
 
 	// The entry at hand, and the last row in it.
-	result               state.Result
+	result               schema.Result
 	fenced               []bayou.Name
-	room                 []state.Slot // for those that result has none for
+	room                 []schema.Slot // for those that result has none for
 	granted              []claim
 	rowID                string
 	rowCrew, rowIncident *label
-	spoken               []state.KeptWord
+	spoken               []schema.KeptWord
 	scratch              []byte
-	rowEnd, lastEnd      state.Minute // the latter is that of the last answer
-	former               bookingSlot  // as it was before that row
+	rowEnd, lastEnd      schema.Minute // the latter is that of the last answer
+	former               bookingSlot   // as it was before that row
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
 type resultHead struct {
 	id         idForm
 	opaque     bool
-	outcome    state.Outcome
-	cause      state.Cause
+	outcome    schema.Outcome
+	cause      schema.Cause
 	need       uint8
 	effects    uint8
 	attributes bool
@@ -54,7 +54,7 @@ type resultHead struct {
 
 // An effectHead is the outline of an effect.
 type effectHead struct {
-	kind   state.EffectKind
+	kind   schema.EffectKind
 	slots  uint8
 	choice uint8      // of the first slot
 	source slotSource // unless they are spelled, the two above are zero
@@ -62,14 +62,14 @@ type effectHead struct {
 	noted  bool
 	ifOwn  bool
 	row    rowHead
-	parts  state.Parts
+	parts  schema.Parts
 	lines  uint8
 	want   wantHead
 }
 
 // A rowHead is the rest of the outline of a booking's row. It says which fields are not empty.
 type rowHead struct {
-	status                                      state.Status
+	status                                      schema.Status
 	changed, known                              bool
 	booking, version, noted, owner, maker, made bool
 	numbered                                    bool
@@ -79,9 +79,9 @@ func spellResultHead(m *model, h resultHead) resultHead {
 	return resultHead{
 		id:         small(m, h.id, idText),
 		opaque:     m.flag(m.rare(), h.opaque),
-		outcome:    small(m, h.outcome, state.Declined),
+		outcome:    small(m, h.outcome, schema.Declined),
 		cause:      small(m, h.cause, math.MaxUint8),
-		need:       small(m, h.need, state.NeedsMax),
+		need:       small(m, h.need, schema.NeedsMax),
 		effects:    small(m, h.effects, math.MaxUint8),
 		attributes: m.flag(m.rare(), h.attributes),
 		first:      spellEffectHead(m, h.first),
@@ -92,16 +92,16 @@ func spellResultHead(m *model, h resultHead) resultHead {
 
 func spellEffectHead(m *model, h effectHead) effectHead {
 	switch h.kind = small(m, h.kind, math.MaxUint8); {
-	case h.kind == state.Order:
-		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, state.LinesMax)}
-	case h.kind == state.PutWant, h.kind == state.PutRequest && m.v4:
+	case h.kind == schema.Order:
+		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, schema.LinesMax)}
+	case h.kind == schema.PutWant, h.kind == schema.PutRequest && m.v4:
 		return effectHead{kind: h.kind, want: spellWantHead(m, h.want)}
-	case h.kind == state.PutNotice, h.kind.IsInNote():
+	case h.kind == schema.PutNotice, h.kind.IsInNote():
 		return effectHead{kind: h.kind}
-	case h.kind == state.PutBooking:
+	case h.kind == schema.PutBooking:
 		r := h.row
 		h.row = rowHead{
-			status: small(m, r.status, state.StatusRefused), changed: m.bit(r.changed), known: m.bit(r.known),
+			status: small(m, r.status, schema.StatusRefused), changed: m.bit(r.changed), known: m.bit(r.known),
 			booking: m.bit(r.booking), version: m.bit(r.version), noted: m.bit(r.noted), owner: m.bit(r.owner), maker: m.bit(r.maker), made: m.bit(r.made),
 			numbered: m.bit(r.numbered),
 		}
@@ -110,8 +110,8 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 	return effectHead{
 		kind:   h.kind,
 		row:    h.row,
-		slots:  small(m, h.slots, state.SlotsMax),
-		choice: small(m, h.choice, state.ChoiceMax),
+		slots:  small(m, h.slots, schema.SlotsMax),
+		choice: small(m, h.choice, schema.ChoiceMax),
 		source: m.spellSource(h.source),
 		target: small(m, h.target, m.lastTarget(idAsked)),
 		noted:  m.flag(m.rare(), h.noted),
@@ -120,16 +120,16 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 }
 
 // kindHasColumns is false of the rare effects, and of those of later releases. A result with one goes as text.
-func kindHasColumns(k state.EffectKind) bool {
-	return k <= state.AddFence || k == state.PutBooking || k == state.PutNotice || k == state.PutWant || k == state.Order || k.IsInNote()
+func kindHasColumns(k schema.EffectKind) bool {
+	return k <= schema.AddFence || k == schema.PutBooking || k == schema.PutNotice || k == schema.PutWant || k == schema.Order || k.IsInNote()
 }
 
-func (m *model) effectHasColumns(e *state.Effect) (ok bool) {
-	if e.Kind == state.PutRequest && m.v4 {
+func (m *model) effectHasColumns(e *schema.Effect) (ok bool) {
+	if e.Kind == schema.PutRequest && m.v4 {
 		_, _, ok = cutPlaces(e.RequestRow)
 		return ok
 	}
-	return kindHasColumns(e.Kind) && (e.Kind != state.PutWant || wantHasColumns(&e.Want))
+	return kindHasColumns(e.Kind) && (e.Kind != schema.PutWant || wantHasColumns(&e.Want))
 }
 
 // A parsedEntry is what an encoder has found out about an entry, besides m.result.
@@ -155,7 +155,7 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 		m.named[1] = m.reply.asked.Booking
 	}
 	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
-	if h.old, h.given = r.Old, r.Given != (state.Credentials{}); len(r.Effects) > 0 {
+	if h.old, h.given = r.Old, r.Given != (schema.Credentials{}); len(r.Effects) > 0 {
 		m.parseEffect(&r.Effects[0], &h.first, &p.target)
 	}
 	if q := m.reply.asked; q != nil {
@@ -165,11 +165,11 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	}
 }
 
-func (m *entryModel) parseEffect(e *state.Effect, h *effectHead, target *parsedID) {
-	if e.Kind == state.PutWant {
+func (m *entryModel) parseEffect(e *schema.Effect, h *effectHead, target *parsedID) {
+	if e.Kind == schema.PutWant {
 		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}
 		return
-	} else if e.Kind == state.PutRequest {
+	} else if e.Kind == schema.PutRequest {
 		w, _, _ := cutPlaces(e.RequestRow)
 		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&w)}
 		return
@@ -180,12 +180,12 @@ func (m *entryModel) parseEffect(e *state.Effect, h *effectHead, target *parsedI
 	} else if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
 	}
-	if e.Kind == state.PutBooking {
+	if e.Kind == schema.PutBooking {
 		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != "", e.Made != 0, e.Request != ""}
 	}
 	if q := m.reply.asked; q != nil && h.row.booking && e.Booking == q.Booking {
 		h.target = idAsked
-	} else if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
+	} else if e.Kind == schema.SetSlots || e.Kind == schema.CancelBooking || h.row.booking {
 		*target = m.parseTarget(e.Booking)
 		h.target = target.form
 	}
@@ -245,7 +245,7 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 	r, h := &m.result, &p.head
 	if m.decoding {
 		r.Old, r.Outcome, r.Cause, r.Need, r.By = h.old, h.outcome, h.cause, h.need, from.key.author.key.Name
-		r.At, r.Given, r.Effects = 0, state.Credentials{}, r.Effects[:0]
+		r.At, r.Given, r.Effects = 0, schema.Credentials{}, r.Effects[:0]
 	}
 	q := m.reply.asked
 	if q != nil && m.decoding {
@@ -272,7 +272,7 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	r := &m.result
 	h, target := &p.head.first, &p.target
-	var changed state.Target // the row of the last effect, which a fence is likely to guard
+	var changed schema.Target // the row of the last effect, which a fence is likely to guard
 	further, circumstance := colEffect, 0
 	if m.isOldFile() {
 		further = colRare
@@ -294,47 +294,47 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			circumstance = m.afterEffect(&p.head, h, i)
 		}
 		switch e := &r.Effects[i]; h.kind {
-		case state.PutBooking:
+		case schema.PutBooking:
 			if q := m.reply.asked; q != nil && h.target == idAsked {
 				e.Booking = m.repeat(q.Booking)
 			} else if h.row.booking {
 				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
-				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
-			} else if (h.row.status != state.StatusRefused || m.v4) && q == nil {
+				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == schema.StatusCancelled)), 0
+			} else if (h.row.status != schema.StatusRefused || m.v4) && q == nil {
 				m.booked(p.head.id, id, from)
 			}
 			m.wholeRow(e, h, id, from)
-		case state.PutNotice:
+		case schema.PutNotice:
 			m.notice(e, id, from)
-		case state.PutWant:
+		case schema.PutWant:
 			m.want(&e.Want, h.want, id, from)
-		case state.PutRequest:
+		case schema.PutRequest:
 			m.requestRow(e, h.want, id, from)
-		case state.Order:
+		case schema.Order:
 			if e.Parts = h.parts; !m.askedLines(e, h.lines) {
 				e.Lines = m.lines(e.Lines, h.lines, trailOf(from, p.head.id), p.head.id == idCounted)
 			}
-		case state.CancelBooking:
+		case schema.CancelBooking:
 			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
-		case state.PutResource:
+		case schema.PutResource:
 			if !m.askedResource(&e.Resource) {
 				m.put(&e.Resource)
 			}
-			changed = state.Target{Table: state.ResourceTable, ID: e.Resource.ID}
-		case state.AddRevocation:
+			changed = schema.Target{Table: schema.ResourceTable, ID: e.Resource.ID}
+		case schema.AddRevocation:
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
 
 		// Only the results of earlier releases have the rest.
-		case state.MakeBooking:
+		case schema.MakeBooking:
 			m.slots(e, h, m.hashOf(id), false)
 			m.booked(p.head.id, id, from)
 			crew, incident := m.crewAndIncident(from, e.Crew, e.Incident)
 			e.Crew, e.Incident, e.Note = m.repeat(crew.key), m.repeat(incident.key), m.note(h.noted, e.Note)
-		case state.SetSlots:
+		case schema.SetSlots:
 			e.Booking = m.repeat(m.target(h.target, target, from, false))
 			m.slots(e, h, m.hashOf(e.Booking), true)
-			changed = state.Target{Table: state.BookingTable, ID: e.Booking}
-		case state.AddFence:
+			changed = schema.Target{Table: schema.BookingTable, ID: e.Booking}
+		case schema.AddFence:
 			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
 		default:
 			e.Note = m.repeat(m.text(e.Note, parsedBytesMax))
@@ -343,39 +343,39 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 }
 
 // addEffect gives a decoder's result one more. An effect is large, so of the usual kinds it clears only the fields that may not be coded.
-func (m *entryModel) addEffect(kind state.EffectKind) {
+func (m *entryModel) addEffect(kind schema.EffectKind) {
 	r := &m.result
 	n := len(r.Effects)
-	if n == cap(r.Effects) || kind != state.PutBooking && kind != state.Order && kind != state.PutWant {
+	if n == cap(r.Effects) || kind != schema.PutBooking && kind != schema.Order && kind != schema.PutWant {
 		r.Add(kind)
 		return
 	}
 	r.Effects = r.Effects[:n+1]
 	e := &r.Effects[n]
-	if e.Kind = kind; kind == state.PutBooking {
+	if e.Kind = kind; kind == schema.PutBooking {
 		e.Booking, e.Version, e.Noted, e.Request, e.Note, e.Made = "", "", "", "", "", 0
-	} else if kind == state.PutWant {
-		e.Want = state.Want{}
+	} else if kind == schema.PutWant {
+		e.Want = schema.Want{}
 	}
 }
 
 // afterEffect returns the circumstance in which the head of an effect follows that of the ith.
 func (m *entryModel) afterEffect(result *resultHead, h *effectHead, i int) int {
 	if row := &result.first.row; m.v4 {
-		sort := 2*oneIf(row.status != state.StatusActive) + oneIf(row.booking)
-		kind := oneIf(h.kind == state.PutNotice) + 2*oneIf(h.kind == state.Order) + 3*oneIf(h.kind == state.PutBooking && row.known)
-		return sort<<4 | kind<<2 | oneIf(result.outcome == state.Rejected)<<1 | oneIf(i+2 == int(result.effects))
-	} else if h.kind == state.PutNotice && result.outcome == state.Rejected {
+		sort := 2*oneIf(row.status != schema.StatusActive) + oneIf(row.booking)
+		kind := oneIf(h.kind == schema.PutNotice) + 2*oneIf(h.kind == schema.Order) + 3*oneIf(h.kind == schema.PutBooking && row.known)
+		return sort<<4 | kind<<2 | oneIf(result.outcome == schema.Rejected)<<1 | oneIf(i+2 == int(result.effects))
+	} else if h.kind == schema.PutNotice && result.outcome == schema.Rejected {
 		return variantMax - oneIf(m.reply.asked != nil) // a want follows
 	}
-	return int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
+	return int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == schema.PutNotice)
 }
 
 // wholeRow codes all of a row but its booking.
-func (m *entryModel) wholeRow(e *state.Effect, h *effectHead, id string, from *sender) {
+func (m *entryModel) wholeRow(e *schema.Effect, h *effectHead, id string, from *sender) {
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
 	booking := m.hashOf(cmp.Or(e.Booking, id))
-	known := h.row.booking || m.result.Outcome == state.Duplicate
+	known := h.row.booking || m.result.Outcome == schema.Duplicate
 	if known {
 		if last := m.bookings.find(booking); last != nil {
 			m.former = *last
@@ -408,10 +408,10 @@ func (m *entryModel) wholeRow(e *state.Effect, h *effectHead, id string, from *s
 	if h.row.numbered {
 		e.Request = m.reference(e.Request, from)
 	}
-	m.rowID, m.rowEnd = e.Booking, state.EndOf(e.Slots)
+	m.rowID, m.rowEnd = e.Booking, schema.EndOf(e.Slots)
 }
 
-func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amends bool) {
+func (m *entryModel) slots(e *schema.Effect, h *effectHead, booking uint64, amends bool) {
 	if h.source != slotsSpelled {
 		e.Slots, m.granted = m.askedSlots(h.source, e.Slots), m.granted[:0]
 		if last := m.bookings.remember(booking, amends); m.v4 && len(e.Slots) > 0 { // before that it is only for the labels
@@ -426,31 +426,31 @@ func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amend
 			*s = m.slot(m.granted[0], int(h.choice))
 		} else {
 			m.granted = append(m.granted, m.furtherClaim(m.granted[0], s.Resource, s.Window))
-			*s = m.slot(m.granted[i], m.count(colChoice, s.Choice, state.ChoiceMax))
+			*s = m.slot(m.granted[i], m.count(colChoice, s.Choice, schema.ChoiceMax))
 		}
 	}
 }
 
-func (m *entryModel) fence(f *state.Fence, likely state.Target, t *trail) {
+func (m *entryModel) fence(f *schema.Fence, likely schema.Target, t *trail) {
 	if m.flag(colRare, f.Target == likely) {
 		f.Target = likely
 	} else {
-		f.Target = state.Target{Table: small(m.model, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
+		f.Target = schema.Target{Table: small(m.model, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
 	}
 	m.fenced = m.fenced[:0]
 	for _, p := range f.UpTo {
 		m.fenced = append(m.fenced, bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
 	}
 	if m.isOldFile() {
-		m.fenced = resize(m.fenced, m.count(colRare, len(m.fenced), state.PositionsMax))
+		m.fenced = resize(m.fenced, m.count(colRare, len(m.fenced), schema.PositionsMax))
 		for i, name := range m.fenced {
 			m.fenced[i] = m.position(name)
 		}
 	} else {
-		m.fenced = m.positions(m.fenced, state.PositionsMax, t)
+		m.fenced = m.positions(m.fenced, schema.PositionsMax, t)
 	}
 	f.UpTo = f.UpTo[:0]
 	for _, name := range m.fenced {
-		f.UpTo = append(f.UpTo, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})
+		f.UpTo = append(f.UpTo, schema.Position{Stream: uint64(name.Stream), Seq: name.Seq})
 	}
 }

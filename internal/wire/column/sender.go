@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema"
 )
 
 type (
@@ -19,13 +19,13 @@ type (
 		second           uint32 // of its last stamp
 		trail            trail
 		lists            lists
-		run              int                                // entries or writes of lastSender in a row
-		pending          bool                               // its last book with a notice had been answered so
-		mood             int                                // what its latest results have been like
-		given            *term[state.Credentials, struct{}] // of its last answer
-		behind           int32                              // its clock, in seconds after the last stamp
-		line             uint64                             // the number of the last that it began
-		through          uint64                             // the commit that it named last
+		run              int                                 // entries or writes of lastSender in a row
+		pending          bool                                // its last book with a notice had been answered so
+		mood             int                                 // what its latest results have been like
+		given            *term[schema.Credentials, struct{}] // of its last answer
+		behind           int32                               // its clock, in seconds after the last stamp
+		line             uint64                              // the number of the last that it began
+		through          uint64                              // the commit that it named last
 	}
 
 	// A client is the part of an ID before its counter.
@@ -50,7 +50,7 @@ type (
 		votes   int
 		after   []bayou.Name // of its last write that had any
 		follows *name
-		given   *term[state.Credentials, struct{}]
+		given   *term[schema.Credentials, struct{}]
 
 		// Of the last row of a request that it has caused.
 		speaker   *term[speaker, struct{}]

@@ -16,6 +16,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -33,13 +35,13 @@ type workload struct {
 	away, others []device
 	run          int // requests that one of the others sends at a time
 	seqs, lines  bayou.Vector
-	places       map[*device]state.Line
+	places       map[*device]schema.Line
 	commit       uint64
 	rules        booking.Rules
 }
 
 func newWorkload(run int) *workload {
-	return &workload{rng: rand.New(rand.NewPCG(1, 2)), tables: state.New(), run: run, seqs: bayou.Vector{}, lines: bayou.Vector{}, places: map[*device]state.Line{}}
+	return &workload{rng: rand.New(rand.NewPCG(1, 2)), tables: state.New(), run: run, seqs: bayou.Vector{}, lines: bayou.Vector{}, places: map[*device]schema.Line{}}
 }
 
 // season is the traffic of emberlab bench at size small.
@@ -92,17 +94,17 @@ func agency(tb testing.TB) *workload {
 		tb.Skip(err)
 	}
 	w := newWorkload(1)
-	a := &agencyOffice{rng: w.rng, prose: strings.Fields(string(book)), now: state.MinuteOf(time.Date(2031, 7, 1, 0, 0, 0, 0, time.UTC))}
+	a := &agencyOffice{rng: w.rng, prose: strings.Fields(string(book)), now: schema.MinuteOf(time.Date(2031, 7, 1, 0, 0, 0, 0, time.UTC))}
 	for camp := range camps {
 		c := &agencyCamp{name: fmt.Sprintf("CA-%c%cU", 'A'+camp%26, 'K'+camp/26)}
 		for i := range resources {
 			kind := []string{"engine", "water tender", "dozer", "helicopter", "hand crew"}[i%5]
-			c.fleet = append(c.fleet, state.Resource{
+			c.fleet = append(c.fleet, schema.Resource{
 				ID: fmt.Sprintf("%s/%s/%04d", c.name, kind[:3], a.rng.IntN(50)*resources+i), Kind: kind, InService: true,
-				At:   state.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
+				At:   geo.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
 				Tags: []string{fmt.Sprint("type ", 1+a.rng.IntN(6))},
 			})
-			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i], By: state.Author{Rights: state.Dispatcher}}).Encode()})
+			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i], By: schema.Author{Rights: schema.Dispatcher}}).Encode()})
 		}
 		for range replicas {
 			stream := bayou.Stream(a.rng.Uint64())
@@ -119,12 +121,12 @@ func agency(tb testing.TB) *workload {
 type agencyOffice struct {
 	rng   *rand.Rand
 	prose []string
-	now   state.Minute
+	now   schema.Minute
 }
 
 type agencyCamp struct {
 	name  string
-	fleet []state.Resource
+	fleet []schema.Resource
 	ids   []string
 	needs []booking.Need
 }
@@ -135,8 +137,8 @@ func (a *agencyOffice) uuid() string {
 }
 
 func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, booking.Request) {
-	id, r, rng := a.uuid(), booking.Request{By: state.Author{Name: author, Rights: state.Dispatcher}}, a.rng
-	a.now += state.Minute(rng.IntN(5) / 4)
+	id, r, rng := a.uuid(), booking.Request{By: schema.Author{Name: author, Rights: schema.Dispatcher}}, a.rng
+	a.now += schema.Minute(rng.IntN(5) / 4)
 	resource := &c.fleet[rng.IntN(len(c.fleet))]
 	earlier := len(c.ids) - 1 - int(rng.ExpFloat64()*100)
 	switch roll := rng.IntN(100); {
@@ -147,11 +149,11 @@ func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, book
 	case roll < 35 && earlier >= 0:
 		r.Op, r.Booking = booking.Cancel, c.ids[earlier]
 	case roll < 50 && earlier >= 0:
-		c.needs[earlier].End += state.Minute(rng.IntN(120))
+		c.needs[earlier].End += schema.Minute(rng.IntN(120))
 		r.Op, r.Booking, r.Needs = booking.Amend, c.ids[earlier], c.needs[earlier:earlier+1]
 	default:
-		start := a.now + state.Minute(rng.IntN(3*24*60))
-		need := booking.Need{Resource: resource.ID, Window: state.Window{Start: start, End: start + state.Minute(20+rng.IntN(700))}}
+		start := a.now + schema.Minute(rng.IntN(3*24*60))
+		need := booking.Need{Resource: resource.ID, Window: schema.Window{Start: start, End: start + schema.Minute(20+rng.IntN(700))}}
 		if rng.IntN(2) == 0 {
 			need.Else = []booking.Fallback{{Kind: resource.Kind, WithinM: uint32(1+rng.IntN(60)) * 1609}}
 		}
@@ -179,7 +181,7 @@ func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
 		id, r := d.next()
 		r.Site, r.Accepted, r.Keep = d.site, uint32(tick), len(r.Needs) > 0
 		if r.Op.IsEdit() {
-			r.Lines = []state.Line{w.place(d, &devices[0] == &w.away[0], id)}
+			r.Lines = []schema.Line{w.place(d, &devices[0] == &w.away[0], id)}
 		}
 		ws[i] = &bayou.Write{Name: bayou.Name{Stream: d.stream, Seq: w.seqs[d.stream]}, Stamp: stamp, ID: id, Body: r.Encode()}
 	}
@@ -187,12 +189,12 @@ func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
 }
 
 // place gives an edit its line. A session that is cut off stays on one, and any other begins one with each edit.
-func (w *workload) place(d *device, cutOff bool, id string) state.Line {
+func (w *workload) place(d *device, cutOff bool, id string) schema.Line {
 	l, begun := w.places[d]
 	if !begun || !cutOff {
 		w.lines[d.stream]++
-		l = state.Line{ID: state.LineID(uint64(d.stream), w.lines[d.stream]), Epoch: 1}
-	} else if !state.IsCounted(id) {
+		l = schema.Line{ID: schema.LineID(uint64(d.stream), w.lines[d.stream]), Epoch: 1}
+	} else if !schema.IsCounted(id) {
 		l.Epoch++
 	}
 	w.places[d] = l

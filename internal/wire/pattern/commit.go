@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -24,14 +25,14 @@ type commit struct {
 	like      []state.NumberedSlot // the last slots in it, or else the subject's former one
 	likeIsOwn bool                 // those are this commit's
 	labelled  bool                 // it has a row
-	rowEnd    state.Minute
-	lastEnd   state.Minute // of its last answer
+	rowEnd    schema.Minute
+	lastEnd   schema.Minute // of its last answer
 	hadAnswer bool
 
 	// Room to build texts and lists in.
 	spellings, tail, rest, scratch []byte
 	slots                          []state.NumberedSlot
-	spoken                         []state.KeptWord
+	spoken                         []schema.KeptWord
 }
 
 type shape struct {
@@ -88,7 +89,7 @@ func (m *model) code(csn uint64) {
 	s := m.shape
 	m.subject, m.former, m.like, m.likeIsOwn, m.labelled, m.rowEnd, m.lastEnd, m.hadAnswer = m.ID, booking{}, m.like[:0], false, false, 0, 0, false
 	if m.named = m.ID; !m.encoding {
-		m.Slots, m.Lines = slices.Grow(m.Slots[:0], state.SlotsMax)[:s.Slots], slices.Grow(m.Lines[:0], state.LinesMax)[:s.Lines]
+		m.Slots, m.Lines = slices.Grow(m.Slots[:0], schema.SlotsMax)[:s.Slots], slices.Grow(m.Lines[:0], schema.LinesMax)[:s.Lines]
 	}
 	var key uint64
 	switch {
@@ -225,7 +226,7 @@ func (m *model) credentials(s *stream, given state.Term) state.Term {
 func (m *model) row() (key uint64) {
 	s := m.shape
 	if s.Target {
-		m.target(&m.Booking, s.CountedTarget, oneIf(s.Counted)|oneIf(s.Known)<<1|oneIf(s.Given)<<2, s.Changed && s.Status == state.StatusCancelled)
+		m.target(&m.Booking, s.CountedTarget, oneIf(s.Counted)|oneIf(s.Known)<<1|oneIf(s.Given)<<2, s.Changed && s.Status == schema.StatusCancelled)
 		m.subject = m.Booking
 		key = m.recall(&m.Booking)
 	} else if m.booked(); s.Repeats {

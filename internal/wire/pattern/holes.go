@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -153,10 +154,10 @@ func (m *model) fill(b []byte, place int) (_ []byte, more bool) {
 		switch s.hole {
 		case holeLast, holeMore:
 			if more = s.hole == holeMore; opened > 0 {
-				b = state.EndText(b, opened)
+				b = schema.EndText(b, opened)
 			}
 		case holeOpen:
-			b, opened = state.BeginText(b)
+			b, opened = schema.BeginText(b)
 		default:
 			var field string
 			if m.encoding {
@@ -170,7 +171,7 @@ func (m *model) fill(b []byte, place int) (_ []byte, more bool) {
 
 // fillHole codes a field, and appends it to b. A decoder reads zeros from it.
 func (m *model) fillHole(b []byte, s *step, field string) []byte {
-	in := state.ReadRow(field)
+	in := schema.ReadRow(field)
 	switch detail := int(s.detail); s.hole {
 	case holeText:
 		return m.text(b, field)
@@ -201,9 +202,9 @@ func (m *model) fillHole(b []byte, s *step, field string) []byte {
 	case holeSlots:
 		return m.appendSlots(b, &in, detail)
 	case holeLines:
-		lines := grown(in.Lines(make([]state.Line, 0, 2)), detail-1)
+		lines := grown(in.Lines(make([]schema.Line, 0, 2)), detail-1)
 		m.codeLines(lines)
-		return state.AppendLines(b, lines)
+		return schema.AppendLines(b, lines)
 	case holeAnswered:
 		return m.appendAnswered(b, &in, detail != 0)
 	case holePosition:
@@ -212,25 +213,25 @@ func (m *model) fillHole(b []byte, s *step, field string) []byte {
 		return binary.AppendUvarint(binary.AppendUvarint(b, s.id), m.near(colAnswer.by(9), s.seq, in.Uint64()))
 	case holeHash:
 		m.scratch = m.numberer.AppendID(m.scratch[:0], &m.ID)
-		hash := state.NameHash(frozen(m.scratch))
+		hash := schema.NameHash(frozen(m.scratch))
 		var given [4]byte
 		if copy(given[:], field); !m.flag(colNamed.by(16+detail), little.Uint32(given[:]) == hash) {
 			hash = uint32(m.bits(uint64(little.Uint32(given[:])), 32))
 		}
 		return little.AppendUint32(b, hash)
 	case holeUntil:
-		return binary.AppendUvarint(b, uint64(m.until(state.Minute(in.Uint32()), detail)))
+		return binary.AppendUvarint(b, uint64(m.until(schema.Minute(in.Uint32()), detail)))
 	case holeMoved:
 		require(m.shape.Put, "a move of no unit")
-		return state.AppendPoint(b, m.moved(m.Resource, in.Point()))
+		return schema.AppendPoint(b, m.moved(m.Resource, in.Point()))
 	case holeWanted:
 		require(len(m.like) > 0, "a place of no unit")
-		return state.AppendPoint(b, m.wantedAt(m.like[min(detail, len(m.like)-1)].Resource, in.Point()))
+		return schema.AppendPoint(b, m.wantedAt(m.like[min(detail, len(m.like)-1)].Resource, in.Point()))
 	}
 	return m.keptWords(b, &in)
 }
 
-func (m *model) readTerm(in *state.RowReader, kind state.TermKind) state.Term {
+func (m *model) readTerm(in *schema.RowReader, kind state.TermKind) state.Term {
 	if !m.encoding {
 		return 0
 	}
@@ -278,25 +279,25 @@ func (m *model) appendID(b []byte, s *step, text string) []byte {
 		m.subject = id
 		m.recall(&id)
 	}
-	b, start := state.BeginText(b)
-	return state.EndText(m.numberer.AppendID(b, &id), start)
+	b, start := schema.BeginText(b)
+	return schema.EndText(m.numberer.AppendID(b, &id), start)
 }
 
 // The detail of holeSlots has a count below these bits, or else zero.
 const slotCountBits = 2
 
-func (m *model) appendSlots(b []byte, in *state.RowReader, detail int) []byte {
-	count := in.Count(state.SlotsMax)
+func (m *model) appendSlots(b []byte, in *schema.RowReader, detail int) []byte {
+	count := in.Count(schema.SlotsMax)
 	if few := detail % (1 << slotCountBits); few > 0 {
 		count = few
 	} else {
-		count = m.count(colSlot.by(3), count, state.SlotsMax)
+		count = m.count(colSlot.by(3), count, schema.SlotsMax)
 	}
 	m.slots = slices.Grow(m.slots[:0], count)[:count]
 	for i := range count * oneIf(m.encoding) {
 		s := &m.slots[i]
-		s.Resource, s.Start = m.readTerm(in, state.ResourceTerm), state.Minute(in.Uint32())
-		s.End, s.Choice = s.Start+state.Minute(in.Uint32()), in.Byte()
+		s.Resource, s.Start = m.readTerm(in, state.ResourceTerm), schema.Minute(in.Uint32())
+		s.End, s.Choice = s.Start+schema.Minute(in.Uint32()), in.Byte()
 	}
 	situation := oneIf(len(m.like) > 0) + oneIf(m.likeIsOwn)
 	if m.likeIsOwn && m.like[0].Choice > 0 {
@@ -307,26 +308,26 @@ func (m *model) appendSlots(b []byte, in *state.RowReader, detail int) []byte {
 	}
 	b, m.lastEnd = append(b, byte(count)), 0
 	for _, s := range m.slots {
-		b = state.AppendWord(m.numberer.AppendText(b, state.ResourceTerm, s.Resource), uint32(s.Start))
-		b, m.lastEnd = append(state.AppendWord(b, uint32(s.End-s.Start)), s.Choice), max(m.lastEnd, s.End)
+		b = schema.AppendUint32(m.numberer.AppendText(b, state.ResourceTerm, s.Resource), uint32(s.Start))
+		b, m.lastEnd = append(schema.AppendUint32(b, uint32(s.End-s.Start)), s.Choice), max(m.lastEnd, s.End)
 	}
 	return b
 }
 
 // until codes when an answer lapses. That is mostly an end that the booking has or had, or else a little after the latest of those.
-func (m *model) until(at state.Minute, says int) state.Minute {
-	var formerEnd state.Minute
+func (m *model) until(at schema.Minute, says int) schema.Minute {
+	var formerEnd schema.Minute
 	if m.former.length > 0 {
 		formerEnd = m.former.slot().End
 	}
 	high, low := max(m.rowEnd, formerEnd, m.lastEnd), min(m.rowEnd, formerEnd, m.lastEnd)
-	ends := [...]state.Minute{high, m.rowEnd + formerEnd + m.lastEnd - high - low, low}
+	ends := [...]schema.Minute{high, m.rowEnd + formerEnd + m.lastEnd - high - low, low}
 	circumstance := says%4<<2 | oneIf(m.rowEnd != 0)<<1 | oneIf(formerEnd != 0)
 	if i := m.exactly(colUntil.by(circumstance), 1+slices.Index(ends[:], at), len(ends)); i > 0 {
 		at = ends[i-1]
 	} else {
 		from := cmp.Or(int64(high), m.usual/60*60)
-		at = state.Minute(from + m.split(colUntil.by(16+circumstance), colUntil.by(32), 60, int64(at)-from))
+		at = schema.Minute(from + m.split(colUntil.by(16+circumstance), colUntil.by(32), 60, int64(at)-from))
 	}
 	m.lastEnd = at
 	return at
@@ -341,7 +342,7 @@ type answerPlace struct {
 }
 
 // appendAnswered codes the place of an earlier answer. That is mostly the booking's last row. Otherwise, bookings with neighbouring ids were mostly answered close together.
-func (m *model) appendAnswered(b []byte, in *state.RowReader, given bool) []byte {
+func (m *model) appendAnswered(b []byte, in *schema.RowReader, given bool) []byte {
 	stream, rest := in.Uint64(), in.Rest()
 	in.Text()
 	in.Text()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -202,7 +203,7 @@ type bookings struct {
 
 // A booking is its first slot and its labels, and the commit that last had its row. The numbers are only the low bits.
 type booking struct {
-	start                            state.Minute
+	start                            schema.Minute
 	seq, commit                      uint32
 	length                           uint16 // zero if it has had no slot
 	resource, crew, incident, stream state.Term
@@ -213,7 +214,7 @@ type booking struct {
 func checkOf(key uint64) uint8 { return uint8(key>>16 ^ key>>32) }
 
 func (b *booking) slot() state.NumberedSlot {
-	return state.NumberedSlot{Window: state.Window{Start: b.start, End: b.start + state.Minute(b.length)}, Resource: b.resource}
+	return state.NumberedSlot{Window: schema.Window{Start: b.start, End: b.start + schema.Minute(b.length)}, Resource: b.resource}
 }
 
 // recall finds what is remembered of a booking, and returns its key.

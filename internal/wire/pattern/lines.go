@@ -1,19 +1,21 @@
 package pattern
 
-import "emberline/internal/state"
+import (
+	"emberline/internal/schema"
+)
 
 // This file codes the lines of an edit. A session stays on its line for as long as any of its edits wait. Otherwise each edit begins one,
 // which its replica numbers; see state.LineID. A session whose requests overlap gathers many, and its edits then repeat much the same list.
 
 // A knownLine is a recent one. A collision costs only bytes.
 type knownLine struct {
-	state.Line
+	schema.Line
 	next uint64 // that has followed it last
 }
 
 const knownLinesMax = 1 << 12
 
-func (m *model) codeLines(lines []state.Line) {
+func (m *model) codeLines(lines []schema.Line) {
 	const begun, likely, numbered, foreign = 0, 1, 2, 3
 	const numberMax = 1 << 32 // is above the number of any line in the stream that began it
 	if m.lines == nil {
@@ -23,7 +25,7 @@ func (m *model) codeLines(lines []state.Line) {
 	circumstance := oneIf(m.shape.Counted) | oneIf(len(lines) > 1)<<1 | oneIf(m.shape.Known || m.shape.Put)<<2
 	for i := range lines {
 		l, form := &lines[i], numbered
-		number := state.LineNumber(s.id, l.ID)
+		number := schema.LineNumber(s.id, l.ID)
 		if l.ID == *next {
 			form = likely
 		} else if number == s.line+1 {
@@ -34,21 +36,21 @@ func (m *model) codeLines(lines []state.Line) {
 		switch form = int(m.symbol(colLine.by(circumstance+8*int(m.sender.lineForm)*oneIf(i == 0)), byte(form))); form {
 		case begun:
 			s.line++
-			l.ID = state.LineID(s.id, s.line)
+			l.ID = schema.LineID(s.id, s.line)
 		case likely:
 			l.ID = *next
 		case numbered:
 			number = m.near(colLine.by(48+oneIf(len(lines) > 1)), s.line, number)
-			l.ID, s.line = state.LineID(s.id, number), max(s.line, number%numberMax)
+			l.ID, s.line = schema.LineID(s.id, number), max(s.line, number%numberMax)
 		default:
 			l.ID = m.bits64(l.ID)
 		}
 		if i == 0 {
 			m.sender.lineForm = uint8(form & 3)
 		}
-		known := &m.lines[(mix(s.id)+state.LineNumber(s.id, l.ID))%knownLinesMax]
+		known := &m.lines[(mix(s.id)+schema.LineNumber(s.id, l.ID))%knownLinesMax]
 		if known.ID != l.ID {
-			*known = knownLine{Line: state.Line{ID: l.ID, Epoch: m.number(colEpoch.by(form&3), l.Epoch)}}
+			*known = knownLine{Line: schema.Line{ID: l.ID, Epoch: m.number(colEpoch.by(form&3), l.Epoch)}}
 		} else {
 			rise = m.near(colEpoch.by(4+8*(form&3)+circumstance&3+4*oneIf(i > 0)), rise, l.Epoch-known.Epoch)
 			known.Epoch += rise
@@ -95,11 +97,11 @@ func (m *model) speaker(sort int, likely uint16, hash uint32) uint16 {
 }
 
 // keptWords codes what a request's row remembers of some writes, and appends that to b. It is mostly one of the same sender, with a word for each of its lines.
-func (m *model) keptWords(b []byte, in *state.RowReader) []byte {
+func (m *model) keptWords(b []byte, in *schema.RowReader) []byte {
 	words := in.KeptWords(m.spoken[:0])
-	count := m.count(colSpeaker.by(8), len(words), state.KeptWordsMax)
+	count := m.count(colSpeaker.by(8), len(words), schema.KeptWordsMax)
 	words = grown(words, count-1)
-	from, last, rise := m.sender, state.KeptWord{Counter: m.ID.Counter}, uint64(0)
+	from, last, rise := m.sender, schema.KeptWord{OrderEntry: schema.OrderEntry{Counter: m.ID.Counter}}, uint64(0)
 	var line uint16
 	for i := range words {
 		w, later := &words[i], min(i, 1)
@@ -107,9 +109,9 @@ func (m *model) keptWords(b []byte, in *state.RowReader) []byte {
 		if w.Client = m.speakers.list[from.speaker-1].hash; w.Client == 0 {
 			last.Counter = 0
 		}
-		w.Parts = state.Parts(m.symbol(colSpeaker.by(10+later*(1+int(last.Parts&15))), byte(w.Parts)))
+		w.Parts = schema.Parts(m.symbol(colSpeaker.by(10+later*(1+int(last.Parts&15))), byte(w.Parts)))
 		w.Counter = m.near(colSpeaker.by(28+later), last.Counter, w.Counter)
-		w.Until = state.Minute(m.near(colSpeaker.by(30+later), uint64(last.Until), uint64(w.Until)))
+		w.Until = schema.Minute(m.near(colSpeaker.by(30+later), uint64(last.Until), uint64(w.Until)))
 		if last = *w; !m.flag(colSpeaker.by(32+later), w.Epoch != 0) {
 			continue
 		}
@@ -129,5 +131,5 @@ func (m *model) keptWords(b []byte, in *state.RowReader) []byte {
 		w.Line, w.Epoch = m.speakers.list[line-1].hash, m.speakers.list[line-1].epoch
 	}
 	m.spoken = words
-	return state.AppendKeptWords(b, words)
+	return schema.AppendKeptWords(b, words)
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -208,8 +209,8 @@ func (m *model) spell(b []byte, text string) []byte {
 
 // note codes a text word by word, and appends it to b after its length.
 func (m *model) note(b []byte, note string) []byte {
-	b, start := state.BeginText(b)
-	for range 1 + m.count(colWord.by(1), strings.Count(note, " "), state.ResultMax) {
+	b, start := schema.BeginText(b)
+	for range 1 + m.count(colWord.by(1), strings.Count(note, " "), schema.ResultMax) {
 		var word string
 		if m.encoding {
 			word, note, _ = strings.Cut(note, " ")
@@ -217,5 +218,5 @@ func (m *model) note(b []byte, note string) []byte {
 		b = append(m.words.append(b, m.word(&m.words, colWord, word)), ' ')
 		require(len(b) <= textsMax, "too long a note")
 	}
-	return state.EndText(b[:len(b)-1], start)
+	return schema.EndText(b[:len(b)-1], start)
 }

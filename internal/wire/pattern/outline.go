@@ -3,6 +3,7 @@ package pattern
 import (
 	"math"
 
+	"emberline/internal/schema"
 	"emberline/internal/state"
 )
 
@@ -12,14 +13,14 @@ type outliner struct {
 	pattern []byte
 	fields  []string // one for each step
 
-	rest    state.RowReader // the pieces that are to come
-	effects int             // among those
-	wanted  bool            // a want has had slots
-	whole   bool            // the head of a result comes first
+	rest    schema.RowReader // the pieces that are to come
+	effects int              // among those
+	wanted  bool             // a want has had slots
+	whole   bool             // the head of a result comes first
 
-	in     state.RowReader // the piece at hand
-	taken  string          // what was left of it at the last call of keep or leave
-	stepAt int             // where the length of the step at hand is
+	in     schema.RowReader // the piece at hand
+	taken  string           // what was left of it at the last call of keep or leave
+	stepAt int              // where the length of the step at hand is
 	unfit  bool
 }
 
@@ -31,7 +32,7 @@ func (o *outliner) reset(text string) {
 	o.read(text)
 }
 
-func (o *outliner) read(text string) { o.in, o.taken = state.ReadRow(text), text }
+func (o *outliner) read(text string) { o.in, o.taken = schema.ReadRow(text), text }
 
 // take returns what has been read since its last call.
 func (o *outliner) take() (text string) {
@@ -53,7 +54,7 @@ func (o *outliner) leave(h hole, detail int) {
 // leaveRest makes a hole of all that is yet to be read, if there is any.
 func (o *outliner) leaveRest(h hole) {
 	if rest := o.in.Rest(); rest != "" {
-		o.in = state.ReadRow("")
+		o.in = schema.ReadRow("")
 		o.leave(h, 0)
 	}
 }
@@ -120,12 +121,12 @@ const (
 
 // slots returns how many name no unit.
 func (o *outliner) slots(circumstance int) (count, searches int) {
-	count = o.in.Count(state.SlotsMax)
+	count = o.in.Count(schema.SlotsMax)
 	for range count {
 		o.in.Require(len(o.in.Text()) <= state.TermBytesMax)
 		o.in.Uint32()
 		o.in.Uint32()
-		searches += oneIf(o.in.Count(state.ChoiceMax) != 0)
+		searches += oneIf(o.in.Count(schema.ChoiceMax) != 0)
 	}
 	if count == 0 {
 		o.keep()
@@ -137,10 +138,10 @@ func (o *outliner) slots(circumstance int) (count, searches int) {
 
 // credentials reads some, and reports whether they are any.
 func (o *outliner) credentials() bool {
-	var a state.Author
+	var a schema.Author
 	o.in.Author(&a)
 	o.in.Require(a.Name == "" && a.Rights == 0)
-	return a != state.Author{}
+	return a != schema.Author{}
 }
 
 // tail outlines the end of a commit's first effect.
@@ -150,7 +151,7 @@ func (o *outliner) tail(text string, of *state.Outline) {
 		o.keep()
 		o.in.Point()
 		o.leave(holeMoved, 0)
-		o.in.Tags(make([]string, 0, state.TagsMax))
+		o.in.Tags(make([]string, 0, schema.TagsMax))
 		o.in.Byte()
 	} else {
 		o.rowTail(of.RowFlags)
@@ -159,7 +160,7 @@ func (o *outliner) tail(text string, of *state.Outline) {
 }
 
 func (o *outliner) rowTail(flags byte) {
-	if o.text(holeNote, 0, wordBytesMax); flags&state.RowRare != 0 {
+	if o.text(holeNote, 0, wordBytesMax); flags&schema.RowRare != 0 {
 		o.person()
 		o.person()
 		o.id(holeID, idNoted)
@@ -170,14 +171,14 @@ func (o *outliner) rowTail(flags byte) {
 			o.leave(holeText, 0)
 		}
 	}
-	if flags&state.RowNumbered != 0 {
+	if flags&schema.RowNumbered != 0 {
 		o.id(holeID, idOfRequest)
 	}
 }
 
 // begin takes the rest of a commit, for next.
 func (o *outliner) begin(rest string, of *state.Outline) {
-	o.rest, o.effects, o.whole, o.wanted = state.ReadRow(rest), int(of.RestEffects), of.Whole, false
+	o.rest, o.effects, o.whole, o.wanted = schema.ReadRow(rest), int(of.RestEffects), of.Whole, false
 }
 
 // next outlines the head of a whole result, an effect or an attribute.
@@ -200,14 +201,14 @@ func (o *outliner) next() {
 		return
 	}
 	piece := all[:len(all)-len(rest)]
-	if o.read(piece); o.byte() == state.TagBooking && o.effects < 0 {
+	if o.read(piece); o.byte() == schema.TagBooking && o.effects < 0 {
 		o.id(holeID, idOfAttribute)
 	} else if o.leave(holeOpen, 0); o.effects < 0 {
 		o.read(fields)
 		o.attribute(kind)
 	} else {
 		o.read(fields)
-		o.effect(state.EffectKind(kind))
+		o.effect(schema.EffectKind(kind))
 	}
 	o.end(piece, rest != "")
 }
@@ -216,43 +217,43 @@ func (o *outliner) head() {
 	o.byte()
 	o.byte()
 	flags := o.byte()
-	if o.person(); flags&state.ResultTimed != 0 {
+	if o.person(); flags&schema.ResultTimed != 0 {
 		o.in.Uint32()
 		o.leave(holeTime, 0)
 	}
-	if flags&state.ResultGiven != 0 {
+	if flags&schema.ResultGiven != 0 {
 		o.in.Require(o.credentials())
 		o.leave(holeGiven, 0)
 	}
-	o.effects = o.in.Count(state.EffectsMax)
+	o.effects = o.in.Count(schema.EffectsMax)
 	o.keep()
 }
 
-func (o *outliner) effect(kind state.EffectKind) {
+func (o *outliner) effect(kind schema.EffectKind) {
 	switch kind {
-	case state.PutBooking:
+	case schema.PutBooking:
 		flags := o.byte()
 		o.id(holeSubject, idOfRow)
 		o.slots(slotsOfRow)
 		o.labels()
 		o.rowTail(flags)
-	case state.PutNotice:
+	case schema.PutNotice:
 		o.notice()
-	case state.PutWant:
+	case schema.PutWant:
 		o.want()
-	case state.PutRequest:
+	case schema.PutRequest:
 		o.id(holeID, idOfRequest)
 		o.person()
 		o.labels()
 		o.in.Require(o.byte() == 0) // it has not moved
-		o.in.KeptWords(make([]state.KeptWord, 0, state.KeptWordsMax))
+		o.in.KeptWords(make([]schema.KeptWord, 0, schema.KeptWordsMax))
 		o.leave(holeKeptWords, 0)
 		o.in.Require(o.byte() == 0) // nor has it other wants
 		o.want()
-	case state.Order:
+	case schema.Order:
 		o.byte()
-		o.leave(holeLines, len(o.in.Lines(make([]state.Line, 0, state.LinesMax))))
-	case state.CancelBooking:
+		o.leave(holeLines, len(o.in.Lines(make([]schema.Line, 0, schema.LinesMax))))
+	case schema.CancelBooking:
 		o.id(holeSubject, idOfRow)
 		o.byte()
 	default:
@@ -264,7 +265,7 @@ func (o *outliner) notice() {
 	o.id(holeSubject, idOfNotice)
 	o.person()
 	o.labels()
-	kind, cause := state.ChangeKind(o.byte()), state.Cause(o.byte())
+	kind, cause := schema.ChangeKind(o.byte()), schema.Cause(o.byte())
 	o.person()
 	o.slots(slotsAsked)
 	for range o.byte() {
@@ -272,9 +273,9 @@ func (o *outliner) notice() {
 		o.in.Uint64()
 		o.leave(holePosition, 0)
 	}
-	for range o.byte() % state.NoticeGivesUp {
+	for range o.byte() % schema.NoticeGivesUp {
 		flags := o.byte()
-		own := oneIf(flags&state.AnswerOwn != 0)
+		own := oneIf(flags&schema.AnswerOwn != 0)
 		if own == 0 {
 			o.in.Uint64()
 			given := o.credentials()
@@ -282,21 +283,21 @@ func (o *outliner) notice() {
 			o.in.Uint64()
 			o.leave(holeAnswered, oneIf(given))
 		}
-		if flags&state.AnswerRequest != 0 {
+		if flags&schema.AnswerRequest != 0 {
 			for range 4 {
 				o.in.Byte()
 			}
 			o.leave(holeHash, own)
 		}
-		if flags&state.AnswerUntil != 0 {
-			if state.Minute(o.in.Uint32()) == state.MinuteMax {
+		if flags&schema.AnswerUntil != 0 {
+			if schema.Minute(o.in.Uint32()) == schema.MinuteMax {
 				o.keep()
 			} else {
 				o.leave(holeUntil, int(flags%4))
 			}
 		}
-		if flags&state.AnswerStands == 0 {
-			o.slots(slotsOfAnswer + own*(1+oneIf(kind == state.Moved)+oneIf(cause == state.CauseBetterChoice)))
+		if flags&schema.AnswerStands == 0 {
+			o.slots(slotsOfAnswer + own*(1+oneIf(kind == schema.Moved)+oneIf(cause == schema.CauseBetterChoice)))
 		}
 	}
 	if o.in.Rest() == "\x00" { // no outages
@@ -326,9 +327,9 @@ func (o *outliner) places(most int) {
 func (o *outliner) attribute(tag byte) {
 	const keptMax, nameMax = 2, 64
 	switch size := len(o.in.Rest()); {
-	case tag == state.TagPlaces && o.wanted:
-		o.places(state.SlotsMax)
-	case tag == state.TagSighted:
+	case tag == schema.TagPlaces && o.wanted:
+		o.places(schema.SlotsMax)
+	case tag == schema.TagSighted:
 		o.in.Uint32()
 		o.leave(holeTime, 1)
 	case size <= keptMax:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	rules "emberline/internal/booking"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -13,30 +14,30 @@ import (
 type areas struct {
 	ranking
 	list []area
-	last state.Point // that was spelled
+	last geo.Point // that was spelled
 }
 
 type area struct {
-	middle state.Point
+	middle geo.Point
 	places int32        // on how many that rests
 	units  []state.Term // the first with each stem
 }
 
 const (
-	areaRadius       = state.Degree * 45 / 100
+	areaRadius       = geo.Degree * 45 / 100
 	areasSearchedMax = 128
 	stemsPerAreaMax  = 8
 )
 
 // apart returns the square of a distance, in the middle latitudes.
-func apart(a, b state.Point) int64 {
+func apart(a, b geo.Point) int64 {
 	north, east := (int64(a.Lat)-int64(b.Lat))/4, (int64(a.Lon)-int64(b.Lon))*3/16
 	return north*north + east*east
 }
 
 // find returns an area that has a place, or else a new one. It tries one first, unless that is -1.
-func (as *areas) find(p state.Point, likely int) int {
-	found, least := len(as.list), apart(state.Point{}, state.Point{Lat: areaRadius})
+func (as *areas) find(p geo.Point, likely int) int {
+	found, least := len(as.list), apart(geo.Point{}, geo.Point{Lat: areaRadius})
 	if likely >= 0 && apart(p, as.list[likely].middle) < least {
 		return likely
 	}
@@ -49,18 +50,18 @@ func (as *areas) find(p state.Point, likely int) int {
 }
 
 // moved codes the new position of a unit.
-func (m *model) moved(r state.Term, p state.Point) state.Point {
+func (m *model) moved(r state.Term, p geo.Point) geo.Point {
 	u := &m.units[r]
-	if p, spelled := m.locate(colPlace.by(oneIf(u.at != state.Point{})), r, p, u.at); spelled {
+	if p, spelled := m.locate(colPlace.by(oneIf(u.at != geo.Point{})), r, p, u.at); spelled {
 		u.at, u.was = p, u.at
 	}
 	return u.at
 }
 
 // wantedAt codes where a crew has wanted a unit, which is where it said that it stood, or else where the unit had been.
-func (m *model) wantedAt(r state.Term, p state.Point) state.Point {
+func (m *model) wantedAt(r state.Term, p geo.Point) geo.Point {
 	u := &m.units[r]
-	p, spelled := m.locate(colPlace.by(2+oneIf(u.at != state.Point{})), r, p, u.at, u.asked, rules.OnGrid(u.at), rules.OnGrid(u.was))
+	p, spelled := m.locate(colPlace.by(2+oneIf(u.at != geo.Point{})), r, p, u.at, u.asked, rules.OnGrid(u.at), rules.OnGrid(u.was))
 	if spelled {
 		u.asked = p
 	}
@@ -68,7 +69,7 @@ func (m *model) wantedAt(r state.Term, p state.Point) state.Point {
 }
 
 // locate codes a place that is at or near a unit. It may be one of those that are likely, or close to the first of them.
-func (m *model) locate(col column, r state.Term, p state.Point, likely ...state.Point) (_ state.Point, spelled bool) {
+func (m *model) locate(col column, r state.Term, p geo.Point, likely ...geo.Point) (_ geo.Point, spelled bool) {
 	const onGrid, beside, elsewhere, listed = 1, 2, 4, 8
 	as, u := &m.areas, &m.units[r]
 	form, guess, found := 0, int(u.area)-1, 0
@@ -108,11 +109,11 @@ func (m *model) locate(col column, r state.Term, p state.Point, likely ...state.
 }
 
 // settle notes where a unit is. Units of one sort at one fire stand in for each other.
-func (m *model) settle(r state.Term, area int, p state.Point) {
+func (m *model) settle(r state.Term, area int, p geo.Point) {
 	const inertia = 64
 	a, u := &m.areas.list[area], &m.units[r]
 	a.places, m.areas.last = min(a.places+1, inertia), p
-	a.middle = state.Point{Lat: a.middle.Lat + (p.Lat-a.middle.Lat)/a.places, Lon: a.middle.Lon + (p.Lon-a.middle.Lon)/a.places}
+	a.middle = geo.Point{Lat: a.middle.Lat + (p.Lat-a.middle.Lat)/a.places, Lon: a.middle.Lon + (p.Lon-a.middle.Lon)/a.places}
 	if u.area == 0 && len(m.circleOf(r).members) <= looseMax {
 		if i := slices.IndexFunc(a.units, func(other state.Term) bool { return m.units[other].stem == u.stem }); i >= 0 {
 			m.merge(a.units[i], r)
@@ -124,7 +125,7 @@ func (m *model) settle(r state.Term, area int, p state.Point) {
 }
 
 // offset codes a place by its distance from another. Devices seldom give the seventh decimal, so that has its own column.
-func (m *model) offset(sort int, onGrid bool, from, p state.Point) state.Point {
+func (m *model) offset(sort int, onGrid bool, from, p geo.Point) geo.Point {
 	axis := func(col column, from, v int32) int32 {
 		if onGrid {
 			return int32(m.near(col, uint64(from/rules.PlaceGrid), uint64(v/rules.PlaceGrid))) * rules.PlaceGrid
@@ -132,5 +133,5 @@ func (m *model) offset(sort int, onGrid bool, from, p state.Point) state.Point {
 		return from/10*10 + int32(m.split(col, colDegrees.by(16), 10, int64(v)-int64(from/10*10)))
 	}
 	sort = 4*sort + 2*oneIf(onGrid)
-	return state.Point{Lat: axis(colDegrees.by(sort), from.Lat, p.Lat), Lon: axis(colDegrees.by(sort+1), from.Lon, p.Lon)}
+	return geo.Point{Lat: axis(colDegrees.by(sort), from.Lat, p.Lat), Lon: axis(colDegrees.by(sort+1), from.Lon, p.Lon)}
 }

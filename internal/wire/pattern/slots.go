@@ -1,6 +1,8 @@
 package pattern
 
 import (
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
 
@@ -71,7 +73,7 @@ func (m *model) slot(col column, s, like *state.NumberedSlot, sameCommit bool) {
 		s.Window = m.former.slot().Window
 	default:
 		length := s.End - s.Start
-		s.Start = like.Start + state.Minute(m.split(colHour.by(sort), colMinute.by(sort), 60, int64(s.Start)-int64(like.Start)))
+		s.Start = like.Start + schema.Minute(m.split(colHour.by(sort), colMinute.by(sort), 60, int64(s.Start)-int64(like.Start)))
 		if s.End = s.Start + like.End - like.Start; window == windowCoded {
 			s.End = s.Start + m.length(length)
 		}
@@ -105,7 +107,7 @@ func (m *model) freshSlot(s *state.NumberedSlot) {
 	const inertia = 16 // of the usual start, in bookings
 	length, from := s.End-s.Start, m.usual/60*60
 	s.Resource = m.term(colTerm.by(13), state.ResourceTerm, s.Resource)
-	s.Start = state.Minute(from + m.split(colHour, colMinute, 60, int64(s.Start)-from))
+	s.Start = schema.Minute(from + m.split(colHour, colMinute, 60, int64(s.Start)-from))
 	s.End = s.Start + m.length(length)
 	if m.bookings.count < inertia {
 		m.usual += (int64(s.Start) - m.usual) / int64(m.bookings.count+1)
@@ -115,15 +117,15 @@ func (m *model) freshSlot(s *state.NumberedSlot) {
 }
 
 // length codes one, which mostly is whole quarters of an hour.
-func (m *model) length(v state.Minute) state.Minute {
+func (m *model) length(v schema.Minute) schema.Minute {
 	const quarter, exactMax = 15, 127
 	symbol := m.symbol(colLength, byte(min(v/quarter, exactMax)<<1)|byte(oneIf(v%quarter != 0)))
-	quarters, rest := state.Minute(symbol>>1), state.Minute(0)
+	quarters, rest := schema.Minute(symbol>>1), schema.Minute(0)
 	if quarters == exactMax {
-		quarters += state.Minute(m.number(colLength.by(1), uint64(v/quarter-exactMax)))
+		quarters += schema.Minute(m.number(colLength.by(1), uint64(v/quarter-exactMax)))
 	}
 	if symbol&1 != 0 {
-		rest = state.Minute(m.symbol(colLength.by(2), byte(v%quarter)))
+		rest = schema.Minute(m.symbol(colLength.by(2), byte(v%quarter)))
 	}
 	return quarters*quarter + rest
 }
@@ -137,8 +139,8 @@ type unit struct {
 	put    uint16 // 1 + the pattern of its last put
 	area   uint16 // counted from 1
 
-	at, was state.Point // as last put, and before that
-	asked   state.Point // the last other place at which a crew has wanted it
+	at, was geo.Point // as last put, and before that
+	asked   geo.Point // the last other place at which a crew has wanted it
 }
 
 // A circle is resources that have stood in for each other, directly or through others. They are likely to do so again, and to be close together.

@@ -1,31 +1,17 @@
-package state
+package schema
 
 import (
 	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
+
+	"emberline/internal/mem"
+	"emberline/internal/schema/geo"
 )
 
-// Results and requests travel as compact strings, called rows. Numbers are varints, and texts
-// and lists follow their length. A value has exactly one row, so rows can be hashed, and can
-// be rebuilt from another encoding on the wire.
-
-// TagsMax is the most tags that a resource has.
-const TagsMax = 32
-
-// AppendResource appends all the fields of r.
-func AppendResource(b []byte, r *Resource) []byte {
-	return appendResourceFields(AppendText(b, r.ID), r)
-}
-
-func appendResourceFields(b []byte, r *Resource) []byte {
-	b = AppendText(b, r.Kind)
-	b = AppendPoint(b, r.At)
-	return appendFlag(AppendTags(b, r.Tags), r.InService)
-}
-
-func appendFlag(b []byte, set bool) []byte {
+// AppendFlag appends a byte that Count(1) reads.
+func AppendFlag(b []byte, set bool) []byte {
 	if set {
 		return append(b, 1)
 	}
@@ -33,7 +19,7 @@ func appendFlag(b []byte, set bool) []byte {
 }
 
 // AppendPoint appends a latitude and a longitude.
-func AppendPoint(b []byte, p Point) []byte {
+func AppendPoint(b []byte, p geo.Point) []byte {
 	b = binary.AppendVarint(b, int64(p.Lat))
 	return binary.AppendVarint(b, int64(p.Lon))
 }
@@ -102,6 +88,18 @@ func (in *RowReader) Rest() string { return in.row[in.at:] }
 // Done reports whether the whole row has been read without a failure.
 func (in *RowReader) Done() bool { return !in.failed && in.at == len(in.row) }
 
+// Failed reports whether a read has failed.
+func (in *RowReader) Failed() bool { return in.failed }
+
+// Offset returns how many bytes have been read.
+func (in *RowReader) Offset() int { return in.at }
+
+// Seek goes on from an offset within the row.
+func (in *RowReader) Seek(offset int) { in.at = offset }
+
+// Span returns the bytes between two offsets.
+func (in *RowReader) Span(from, to int) string { return in.row[from:to] }
+
 // Require makes the reader fail unless ok.
 func (in *RowReader) Require(ok bool) {
 	if !ok {
@@ -123,7 +121,7 @@ func (in *RowReader) Byte() byte {
 func (in *RowReader) Uint64() (v uint64) {
 	if at := in.at; at >= 0 && at <= len(in.row)-8 { // a loop would guess wrong at its end
 		const more = 0x8080808080808080
-		word := little.Uint64([]byte(in.row[at : at+8]))
+		word := binary.LittleEndian.Uint64([]byte(in.row[at : at+8]))
 		top := uint(bits.TrailingZeros64(^word & more)) // the top bit of its last byte
 		if word &= 1<<(top&63) - 1; top < 64 && word>>((top-7)&63)|uint64(top>>3-1)>>31 != 0 {
 			word = word&0x007f007f007f007f | word>>1&0x3f803f803f803f80
@@ -181,10 +179,11 @@ func (in *RowReader) Text() string {
 			return row[at+1 : end]
 		}
 	}
-	return in.take(in.Uint64())
+	return in.Take(in.Uint64())
 }
 
-func (in *RowReader) take(n uint64) string {
+// Take reads the next n bytes.
+func (in *RowReader) Take(n uint64) string {
 	if n > uint64(len(in.row)-in.at) {
 		in.Require(false)
 		return ""
@@ -194,28 +193,15 @@ func (in *RowReader) take(n uint64) string {
 }
 
 // Point reads what AppendPoint wrote.
-func (in *RowReader) Point() Point { return Point{in.Int32(), in.Int32()} }
+func (in *RowReader) Point() geo.Point { return geo.Point{Lat: in.Int32(), Lon: in.Int32()} }
 
 // Tags reads what AppendTags wrote, into the memory of tags.
 func (in *RowReader) Tags(tags []string) []string {
-	tags = resize(tags, in.Count(TagsMax))
+	tags = mem.Resize(tags, in.Count(TagsMax))
 	for i := range tags {
 		tags[i] = in.Text()
 	}
 	return tags
-}
-
-// Resource reads what AppendResource wrote, and reuses r.Tags.
-func (in *RowReader) Resource(r *Resource) {
-	r.ID = in.Text()
-	in.resourceFields(r)
-}
-
-// resourceFields reads what follows a resource's id.
-func (in *RowReader) resourceFields(r *Resource) {
-	r.Kind, r.At = in.Text(), in.Point()
-	r.Tags = in.Tags(r.Tags)
-	r.InService = in.Count(1) == 1
 }
 
 // Attributes reads the rest of the row, which must be what AppendAttribute wrote.
@@ -230,17 +216,14 @@ func (in *RowReader) Attributes() string {
 	return all
 }
 
-// resize keeps the elements that s had, so that their own slices are reused too.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
 // BigEndian64 reads eight bytes, the highest first.
 func (in *RowReader) BigEndian64() uint64 {
-	return bits.ReverseBytes64(uint64(in.word()) | uint64(in.word())<<32)
+	return bits.ReverseBytes64(uint64(in.Fixed32()) | uint64(in.Fixed32())<<32)
 }
 
-// word reads four bytes, the lowest first.
-func (in *RowReader) word() uint32 {
-	if b := in.take(4); len(b) == 4 {
+// Fixed32 reads four bytes, the lowest first.
+func (in *RowReader) Fixed32() uint32 {
+	if b := in.Take(4); len(b) == 4 {
 		return uint32(b[0]) | uint32(b[1])<<8 | uint32(b[2])<<16 | uint32(b[3])<<24
 	}
 	return 0
@@ -257,15 +240,23 @@ func AppendPositions(b []byte, positions []Position) []byte {
 
 // Positions reads what AppendPositions wrote, into the memory of positions.
 func (in *RowReader) Positions(positions []Position, limit int) []Position {
-	positions = resize(positions, in.Count(limit))
+	positions = mem.Resize(positions, in.Count(limit))
 	for i := range positions {
 		positions[i] = Position{in.Uint64(), in.Uint64()}
 	}
 	return positions
 }
 
-// AppendSlots appends a count and that many slots.
-func AppendSlots(b []byte, slots []Slot) []byte { return appendSlots(b, slots) }
+// AppendUint32 is binary.AppendUvarint without a loop. It may write beyond what it returns.
+func AppendUint32(b []byte, word uint32) []byte {
+	v, last := uint64(word), (bits.Len32(word|1)-1)*37>>8
+	v = v&0x7f | v<<1&(0x7f<<8) | v<<2&(0x7f<<16) | v<<3&(0x7f<<24) | v<<4&(0x7f<<32)
+	return binary.LittleEndian.AppendUint64(b, v|0x80808080&(1<<(8*last&63)-1))[:len(b)+last+1]
+}
 
-// Slots reads what AppendSlots wrote, into the memory of slots.
-func (in *RowReader) Slots(slots []Slot) []Slot { return in.anySlots(slots) }
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}

@@ -1,4 +1,4 @@
-package state
+package schema
 
 import (
 	"math/rand/v2"

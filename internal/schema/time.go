@@ -1,7 +1,8 @@
-package state
+package schema
 
 import (
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -20,6 +21,11 @@ func MinuteOf(t time.Time) Minute {
 // Time returns the start of the minute, in UTC.
 func (m Minute) Time() time.Time { return time.Unix(int64(m)*60, 0).UTC() }
 
+// Hours spells a length of time in hours, to two decimal places.
+func (m Minute) Hours() string {
+	return strconv.FormatFloat(math.Round(float64(m)*100/60)/100, 'f', -1, 64)
+}
+
 // A Window is half-open: one that ends at 18:00 doesn't clash with one that starts then.
 type Window struct{ Start, End Minute }
 
@@ -32,6 +38,16 @@ func (w Window) Contains(o Window) bool { return w.Start <= o.Start && o.End <= 
 // Spanning returns the shortest window that contains both.
 func (w Window) Spanning(o Window) Window { return Window{min(w.Start, o.Start), max(w.End, o.End)} }
 
+// Joined is Spanning for windows that may be zero.
+func (w Window) Joined(o Window) Window {
+	if w.End == 0 {
+		return o
+	} else if o.End == 0 {
+		return w
+	}
+	return w.Spanning(o)
+}
+
 // Shifted moves w, and reports whether the result is a valid window.
 func (w Window) Shifted(minutes int32) (Window, bool) {
 	start, end := int64(w.Start)+int64(minutes), int64(w.End)+int64(minutes)
@@ -39,36 +55,4 @@ func (w Window) Shifted(minutes int32) (Window, bool) {
 		return Window{}, false
 	}
 	return Window{Minute(start), Minute(end)}, true
-}
-
-// A Point is a place on Earth, in units of 1e-7 degrees: about a centimetre.
-type Point struct{ Lat, Lon int32 }
-
-// Degree is one degree in the units of a Point.
-const Degree = 10_000_000
-
-// PointAt rounds degrees to a Point. What is out of range stays so, for Validate to find.
-func PointAt(lat, lon float64) Point { return Point{fromDegrees(lat), fromDegrees(lon)} }
-
-func fromDegrees(d float64) int32 {
-	units := math.Round(d * Degree)
-	if math.IsNaN(units) || math.Abs(units) > math.MaxInt32 {
-		return math.MaxInt32
-	}
-	return int32(units)
-}
-
-// Degrees is the inverse of PointAt.
-func (p Point) Degrees() (lat, lon float64) {
-	return float64(p.Lat) / Degree, float64(p.Lon) / Degree
-}
-
-// A Resource is a tender, an aircraft, or anything else that one booking holds at a time.
-type Resource struct {
-	ID, Kind  string
-	At        Point
-	Tags      []string
-	InService bool
-
-	Attributes Attributes // no part of its row
 }

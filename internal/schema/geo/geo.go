@@ -1,13 +1,11 @@
-package state
+package geo
 
 import (
 	"math"
 	"math/bits"
 )
 
-// Geometry uses integers only, because Go fuses multiply and add on some processors and
-// two replicas must never disagree on which tender is nearer. Places are vectors on the
-// unit sphere, which has no special case at the poles or the antimeridian.
+// Places are vectors on the unit sphere, which has no special case at the poles or the antimeridian.
 
 // Fractions are fixed-point numbers with this many bits after the point.
 const (
@@ -65,28 +63,29 @@ func sineOfAngle(angle int64) int64 {
 	return sign * int64(sine(scale(halfPi, uint64(angle), quarterTurn)))
 }
 
-// A vector points from the Earth's centre to a place, with z toward the North Pole.
-type vector struct{ x, y, z int64 }
+// A Vector points from the Earth's centre to a place, with z toward the North Pole.
+type Vector struct{ X, Y, Z int64 }
 
-func (p Point) vector() vector {
+// Vector returns the form of p that is quick to measure from.
+func (p Point) Vector() Vector {
 	lat, lon := int64(p.Lat), int64(p.Lon)
 	cosLat := sineOfAngle(lat + quarterTurn)
-	return vector{
-		x: multiplySigned(cosLat, sineOfAngle(lon+quarterTurn)),
-		y: multiplySigned(cosLat, sineOfAngle(lon)),
-		z: sineOfAngle(lat),
+	return Vector{
+		X: multiplySigned(cosLat, sineOfAngle(lon+quarterTurn)),
+		Y: multiplySigned(cosLat, sineOfAngle(lon)),
+		Z: sineOfAngle(lat),
 	}
 }
 
 func multiplySigned(a, b int64) int64 {
-	product := int64(multiply(magnitude(a), magnitude(b)))
+	product := int64(multiply(Magnitude(a), Magnitude(b)))
 	if (a < 0) != (b < 0) {
 		return -product
 	}
 	return product
 }
 
-func magnitude(a int64) uint64 { return uint64(max(a, -a)) }
+func Magnitude(a int64) uint64 { return uint64(max(a, -a)) }
 
 // A Distance is the square of the chord between two places, which sorts as the way along
 // the sphere does. Its unit is about (10 cm)², far coarser than the error of a vector, so
@@ -95,9 +94,10 @@ type Distance uint64
 
 const distanceShift = 6
 
-func (v vector) distanceTo(o vector) Distance {
+// DistanceTo returns the distance between two places.
+func (v Vector) DistanceTo(o Vector) Distance {
 	var hi, lo uint64
-	for _, side := range [...]uint64{magnitude(v.x - o.x), magnitude(v.y - o.y), magnitude(v.z - o.z)} {
+	for _, side := range [...]uint64{Magnitude(v.X - o.X), Magnitude(v.Y - o.Y), Magnitude(v.Z - o.Z)} {
 		sideHi, sideLo := bits.Mul64(side, side)
 		var carry uint64
 		lo, carry = bits.Add64(lo, sideLo, 0)
@@ -106,20 +106,20 @@ func (v vector) distanceTo(o vector) Distance {
 	return Distance(hi >> distanceShift)
 }
 
-// distanceOfChord is also a floor under the distance of two vectors that differ by so
+// DistanceOfChord is also a floor under the distance of two vectors that differ by so
 // much along one axis.
-func distanceOfChord(chord uint64) Distance {
+func DistanceOfChord(chord uint64) Distance {
 	hi, _ := bits.Mul64(chord, chord)
 	return Distance(hi >> distanceShift)
 }
 
 func distanceOfArc(cm uint64) Distance {
 	halfAngle := scale(one, min(cm, antipodeM*100), 2*earthRadiusCm)
-	return distanceOfChord(2 * sine(min(halfAngle, halfPi)))
+	return DistanceOfChord(2 * sine(min(halfAngle, halfPi)))
 }
 
-// reach returns the greatest distance that is within so many metres.
-func reach(metres uint32) Distance {
+// Reach returns the greatest distance that is within so many metres.
+func Reach(metres uint32) Distance {
 	if metres >= antipodeM {
 		return ^Distance(0)
 	}
@@ -128,7 +128,7 @@ func reach(metres uint32) Distance {
 
 // IsWithin reports whether a search from a centre would reach p.
 func (p Point) IsWithin(metres uint32, centre Point) bool {
-	return p.vector().distanceTo(centre.vector()) <= reach(metres)
+	return p.Vector().DistanceTo(centre.Vector()) <= Reach(metres)
 }
 
 // Metres returns the length along the sphere, rounded. Floating point only says where to start
@@ -145,15 +145,3 @@ func (d Distance) Metres() uint32 {
 	}
 	return uint32(m)
 }
-
-// A Vector is a Point in the form that is quick to measure from.
-type Vector struct{ v vector }
-
-// Vector returns that form.
-func (p Point) Vector() Vector { return Vector{p.vector()} }
-
-// DistanceTo measures as a search does.
-func (v Vector) DistanceTo(o Vector) Distance { return v.v.distanceTo(o.v) }
-
-// Reach returns the greatest distance at which a search within so many metres finds a resource.
-func Reach(metres uint32) Distance { return reach(metres) }

@@ -1,4 +1,4 @@
-package state
+package schema
 
 import (
 	"encoding/binary"
@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/mem"
 )
 
 // A Notice has the open answers that one name has been given about one booking, and says whether they make a
@@ -79,8 +81,8 @@ func (n *Notice) Was(now []Slot) (was []Slot) {
 	return was
 }
 
-// lasts returns the end of all the slots that the owner may count on.
-func (n *Notice) lasts() (end Minute) {
+// Lasts returns the end of all the slots that the owner may count on.
+func (n *Notice) Lasts() (end Minute) {
 	for _, a := range n.Answers {
 		end = max(end, a.Until, EndOf(a.Slots))
 	}
@@ -125,8 +127,8 @@ func KindOf(status Status, was, now []Slot, byOther bool) ChangeKind {
 	return Moved
 }
 
-// holdsNothing reports whether the kind is one of a booking without open slots.
-func (k ChangeKind) holdsNothing() bool { return k == Lost || k == Cancelled || k == Diverted }
+// HoldsNothing reports whether the kind is one of a booking without open slots.
+func (k ChangeKind) HoldsNothing() bool { return k == Lost || k == Cancelled || k == Diverted }
 
 // String returns the kind's name in the HTTP API.
 func (k ChangeKind) String() string {
@@ -139,55 +141,42 @@ func (k ChangeKind) String() string {
 // IsChange reports whether there is anything to tell.
 func (k ChangeKind) IsChange() bool { return k > Early }
 
-// The causes that only changes have.
 const (
-	CauseEdited       Cause = 255 - iota // somebody else amended, cancelled or diverted the booking
-	CauseBetterChoice                    // what was shown is still free, but the write's own rule found something that it prefers
-	CauseUndone                          // what the owner acknowledged was tentative, and has not stood
-	CauseWasPending                      // this is the first real result
-	CauseRetried                         // the request was answered more than once
-	CauseCatchingUp                      // a view has the change ahead of the commits that explain it
-	CauseAssigned                        // a dispatcher has made the booking this owner's
-	CauseReassigned                      // or another's
-	CauseConcurrent                      // the owner has edited it at two replicas that had not met
-	CauseRevived                         // its book was rejected, and an amend has made it all the same
-	CauseForgotten                       // of a tentative result only: an archive has taken from the view what decides
+	AnswerDoubtful = 1 << (2 + iota) // what it says is below these
+	AnswerOfBook                     // beside AnswerRequest it stands for Aside
+	AnswerOwn
+	AnswerStands
+	AnswerRequest
+	AnswerUntil
 )
 
-// PutNotice replaces one name's notice of a booking, and acknowledges some outages for that name. It always fits
-// the state, and even a write whose id was taken may have it. It uses Notice and Outages. In the notice an empty
-// Booking stands for the write's id, and an empty Owner for its author.
-const PutNotice EffectKind = 23
-
-const (
-	answerDoubtful = 1 << (2 + iota) // what it says is below these
-	answerOfBook                     // beside answerRequest it stands for Aside
-	answerOwn
-	answerStands
-	answerRequest
-	answerUntil
-)
-
-// noticeGivesUp is set in the count of answers.
-const noticeGivesUp = 1 << 6
+// NoticeGivesUp is set in the count of answers.
+const NoticeGivesUp = 1 << 6
 
 func (a *Answer) flags() byte {
-	return byte(a.Says) | flagIf(a.Doubtful, answerDoubtful) | flagIf(a.OfBook || a.Aside, answerOfBook) | flagIf(a.Own, answerOwn) |
-		flagIf(a.Stands, answerStands) | flagIf(a.Request != 0, answerRequest) | flagIf(a.Until != 0, answerUntil)
+	return byte(a.Says) | flagIf(a.Doubtful, AnswerDoubtful) | flagIf(a.OfBook || a.Aside, AnswerOfBook) | flagIf(a.Own, AnswerOwn) |
+		flagIf(a.Stands, AnswerStands) | flagIf(a.Request != 0, AnswerRequest) | flagIf(a.Until != 0, AnswerUntil)
 }
 
-// appendBody appends all of a notice but its booking, its labels and its kind. With a table of sources,
+// Sources is a table of the streams and the credentials of answers, since millions of those have only a few thousand.
+type Sources interface {
+	Number(stream uint64, to Credentials) uint32
+	// Source takes only what Number has returned.
+	Source(n uint32) (stream uint64, to Credentials)
+}
+
+// AppendBody appends all of a notice but its booking, its labels and its kind. With a table of sources,
 // the row is shorter and means something only beside that table.
-func (n *Notice) appendBody(b []byte, sources *sourceTable) []byte {
-	b = appendSlots(AppendText(append(b, byte(n.Cause)), n.By), n.Asked)
-	b = binary.AppendUvarint(AppendPositions(b, n.Awaited), uint64(len(n.Answers))|uint64(flagIf(n.GivesUp, noticeGivesUp)))
+func (n *Notice) AppendBody(b []byte, sources Sources) []byte {
+	b = AppendSlots(AppendText(append(b, byte(n.Cause)), n.By), n.Asked)
+	b = binary.AppendUvarint(AppendPositions(b, n.Awaited), uint64(len(n.Answers))|uint64(flagIf(n.GivesUp, NoticeGivesUp)))
 	for i := range n.Answers {
 		a := &n.Answers[i]
 		if b = append(b, a.flags()); !a.Own {
 			if sources != nil {
-				b = binary.AppendUvarint(b, uint64(sources.intern(source{a.Stream, a.To})))
+				b = binary.AppendUvarint(b, uint64(sources.Number(a.Stream, a.To)))
 			} else {
-				b = appendCredentials(binary.AppendUvarint(b, a.Stream), a.To)
+				b = AppendCredentials(binary.AppendUvarint(b, a.Stream), a.To)
 			}
 			b = binary.AppendUvarint(binary.AppendUvarint(b, a.Seq), a.Commit)
 		}
@@ -198,40 +187,40 @@ func (n *Notice) appendBody(b []byte, sources *sourceTable) []byte {
 			b = binary.AppendUvarint(b, uint64(a.Until))
 		}
 		if !a.Stands {
-			b = appendSlots(b, a.Slots)
+			b = AppendSlots(b, a.Slots)
 		}
 	}
 	return b
 }
 
-func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
-	n.Cause, n.By, n.Asked, n.Awaited = Cause(in.Byte()), in.Text(), in.anySlots(n.Asked), in.Positions(n.Awaited, AwaitedMax)
-	count := in.Count(AnswersMax | noticeGivesUp)
-	n.Answers, n.GivesUp = resize(n.Answers, count&^noticeGivesUp), count&noticeGivesUp != 0
+// NoticeBody reads what Notice.AppendBody wrote, with the same table.
+func (in *RowReader) NoticeBody(n *Notice, sources Sources) {
+	n.Cause, n.By, n.Asked, n.Awaited = Cause(in.Byte()), in.Text(), in.Slots(n.Asked), in.Positions(n.Awaited, AwaitedMax)
+	count := in.Count(AnswersMax | NoticeGivesUp)
+	n.Answers, n.GivesUp = mem.Resize(n.Answers, count&^NoticeGivesUp), count&NoticeGivesUp != 0
 	in.Require(len(n.Answers) <= AnswersMax)
 	for i := range n.Answers {
 		a, flags := &n.Answers[i], in.Byte()
 		*a = Answer{
-			Says: Saying(flags % answerDoubtful), Slots: a.Slots[:0],
-			Doubtful: flags&answerDoubtful != 0, OfBook: flags&answerOfBook != 0, Own: flags&answerOwn != 0, Stands: flags&answerStands != 0,
+			Says: Saying(flags % AnswerDoubtful), Slots: a.Slots[:0],
+			Doubtful: flags&AnswerDoubtful != 0, OfBook: flags&AnswerOfBook != 0, Own: flags&AnswerOwn != 0, Stands: flags&AnswerStands != 0,
 		}
 		if !a.Own {
 			if sources != nil {
-				s := sources.list[in.Count(len(sources.list)-1)]
-				a.Stream, a.To = s.stream, s.Credentials
+				a.Stream, a.To = sources.Source(in.Uint32())
 			} else {
-				a.Stream, a.To = in.Uint64(), in.credentials()
+				a.Stream, a.To = in.Uint64(), in.Credentials()
 			}
 			a.Seq, a.Commit = in.Uint64(), in.Uint64()
 		}
-		if flags&answerRequest != 0 {
-			a.Request, a.Aside, a.OfBook = in.word(), a.OfBook, false
+		if flags&AnswerRequest != 0 {
+			a.Request, a.Aside, a.OfBook = in.Fixed32(), a.OfBook, false
 		}
-		if flags&answerUntil != 0 {
+		if flags&AnswerUntil != 0 {
 			a.Until = Minute(in.Uint32())
 		}
 		if !a.Stands {
-			a.Slots = in.anySlots(a.Slots)
+			a.Slots = in.Slots(a.Slots)
 		}
 		in.Require(flags == a.flags() && a.Says <= SaysRelabelled && a.Until <= MinuteMax)
 	}
@@ -240,30 +229,13 @@ func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
 // Append appends the row of n, which means the same at every replica.
 func (n *Notice) Append(b []byte) []byte {
 	b = AppendText(AppendText(AppendText(AppendText(b, n.Booking), n.Owner), n.Crew), n.Incident)
-	return n.appendBody(append(b, byte(n.Kind)), nil)
+	return n.AppendBody(append(b, byte(n.Kind)), nil)
 }
 
-func (in *RowReader) notice(n *Notice) {
+// Notice reads what Notice.Append wrote.
+func (in *RowReader) Notice(n *Notice) {
 	n.Booking, n.Labels, n.Kind = in.Text(), Labels{in.Text(), in.Text(), in.Text()}, ChangeKind(in.Count(int(Diverted)))
-	in.noticeBody(n, nil)
-}
-
-// EndOf returns when the last of some slots ends, or zero if there are none.
-func EndOf(slots []Slot) (end Minute) {
-	for _, s := range slots {
-		end = max(end, s.End)
-	}
-	return end
-}
-
-// SameSlots reports whether two lists hold the same resources at the same times, by whichever choices.
-func SameSlots(a, b []Slot) bool {
-	return slices.EqualFunc(a, b, func(a, b Slot) bool { return a.Resource == b.Resource && a.Window == b.Window })
-}
-
-// OnNotices reports whether an effect of this kind changes only what is known of owners and of the order of their edits.
-func (k EffectKind) OnNotices() bool {
-	return k == PutNotice || k == PutTelling || k == PutWant || k == PutRequest || k == Order || k == AddFence || putOldNotices <= k && k <= recall
+	in.NoticeBody(n, nil)
 }
 
 // Differs reports whether an answer makes a change of a booking that has a status and these slots. Another's has neither.
@@ -272,7 +244,7 @@ func (a *Answer) Differs(status Status, now []Slot) bool {
 	if a.Aside && status == 0 {
 		return false
 	}
-	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status.hasEnded()
+	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status.HasEnded()
 	return a.Doubtful || a.Says >= SaysUnknown || a.Says == SaysSlots && !agrees
 }
 
@@ -321,4 +293,50 @@ func (a *Answer) absorb(earlier *Answer) {
 		both.Aside, both.Request = true, earlier.Request
 	}
 	*a = both
+}
+
+// Repeat notes that the answer's edit has been answered more than once. Its name may go by any answer that those have replaced.
+func (a *Answer) Repeat() { a.Doubtful, a.Until = true, MinuteMax }
+
+func (a *Answer) IsRepeated() bool { return a.Doubtful && a.Until == MinuteMax }
+
+// OutagesMax is the most outages in a list. No write has room for more.
+const OutagesMax = 2048
+
+// AppendOutages appends a count and the hashes of that many outages.
+func AppendOutages(b []byte, hashes []uint32) []byte {
+	b = binary.AppendUvarint(b, uint64(len(hashes)))
+	for _, h := range hashes {
+		b = binary.LittleEndian.AppendUint32(b, h)
+	}
+	return b
+}
+
+// Outages reads what AppendOutages wrote.
+func (in *RowReader) Outages() (hashes []uint32) {
+	for range in.Count(min(OutagesMax, len(in.Rest()))) {
+		hashes = append(hashes, in.Fixed32())
+	}
+	return hashes
+}
+
+// A Telling is what a dispatcher has told an owner.
+type Telling struct {
+	By string
+	At uint32 // when it was committed, in seconds since 1970; zero while it is tentative
+
+	Owner   uint32 // NameHash of its name
+	Slots   []Slot
+	Through uint64     // the change had the answers that were recorded up to this commit
+	Named   []Position // and these
+	Outages []uint32
+}
+
+// String keeps a pointer out of the reports of failed checks.
+func (t *Telling) String() string { return "told by " + t.By }
+
+// Row leaves out By and At, which are the result's.
+func (t *Telling) Row() string {
+	b := binary.AppendUvarint(AppendSlots(binary.AppendUvarint(nil, uint64(t.Owner)), t.Slots), t.Through)
+	return string(AppendOutages(AppendPositions(b, t.Named), t.Outages))
 }

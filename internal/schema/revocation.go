@@ -1,4 +1,4 @@
-package state
+package schema
 
 import (
 	"encoding/binary"
@@ -36,7 +36,7 @@ func (r *Revocation) bars(a *Author) Cause {
 func AppendRevocation(b []byte, r *Revocation) []byte {
 	b = append(append(b, r.Replica[:]...), r.Token[:]...)
 	b = binary.AppendUvarint(AppendText(b, r.Name), uint64(r.Before))
-	return appendFlag(b, r.Issued)
+	return AppendFlag(b, r.Issued)
 }
 
 // Revocation reads what AppendRevocation wrote.
@@ -86,6 +86,11 @@ func (rs *Revocations) Fork() Revocations {
 	return *rs
 }
 
+// Borrow returns a copy that is good only until rs next changes. Unlike Fork it only reads rs.
+func (rs *Revocations) Borrow() Revocations {
+	return Revocations{rs.list, rs.earlier, rs.latest, false}
+}
+
 // All lists the revocations in order. The caller must not change them.
 func (rs *Revocations) All() []Revoked { return rs.list }
 
@@ -100,8 +105,8 @@ func (rs *Revocations) Add(r Revoked) {
 	rs.latest[r.target()] = len(rs.list)
 }
 
-// removeLast undoes an Add, with no Fork since.
-func (rs *Revocations) removeLast() {
+// RemoveLast undoes an Add, with no Fork since.
+func (rs *Revocations) RemoveLast() {
 	last := len(rs.list) - 1
 	if t := rs.list[last].target(); rs.earlier[last] == 0 {
 		delete(rs.latest, t)
@@ -122,4 +127,11 @@ func (rs *Revocations) Bars(a *Author) (cause Cause) {
 		}
 	}
 	return cause
+}
+
+func (r *Revocation) BarsGiven(to Credentials, name string) Cause {
+	if to == (Credentials{}) {
+		return CauseNone
+	}
+	return r.bars(to.of(name))
 }

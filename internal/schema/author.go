@@ -1,4 +1,4 @@
-package state
+package schema
 
 import (
 	"bytes"
@@ -122,4 +122,27 @@ func (in *RowReader) Author(a *Author) {
 	a.Rights, a.Issued = Rights(fixed[0]), binary.LittleEndian.Uint32(fixed[1:])
 	key := func(n int) KeyID { return KeyID(fixed[5+8*n:]) }
 	a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer = key(0), key(1), key(2), key(3)
+}
+
+// Credentials are what a revocation can name of an author, besides its name.
+type Credentials struct {
+	Token  Credential
+	Issued uint32
+	Via    Credential
+}
+
+// Credentials returns those of a.
+func (a *Author) Credentials() Credentials { return Credentials{a.Token, a.Issued, a.Via} }
+
+func (c Credentials) of(name string) *Author {
+	return &Author{Name: name, Token: c.Token, Issued: c.Issued, Via: c.Via}
+}
+
+func AppendCredentials(b []byte, c Credentials) []byte { return AppendAuthor(b, c.of("")) }
+
+func (in *RowReader) Credentials() Credentials {
+	var a Author
+	in.Author(&a)
+	in.Require(a.Name == "" && a.Rights == 0)
+	return a.Credentials()
 }
