@@ -69,3 +69,29 @@ func expectNoDeadLink(t *testing.T) {
 		}
 	}
 }
+
+// The program's messages and the shipped alerts send an operator to a section by its title.
+func TestEverySectionThatAMessageNamesExists(t *testing.T) {
+	mention, found := regexp.MustCompile(`"([A-Z][^"\\\n]*)\\?" in (docs/[a-z-]+\.md)`), 0
+	for _, folder := range []string{"cmd", "internal", "deploy"} {
+		err := fs.WalkDir(os.DirFS("."), folder, func(name string, _ fs.DirEntry, err error) error {
+			if ext := path.Ext(name); err != nil || ext != ".go" && ext != ".yml" {
+				return err
+			}
+			text, err := os.ReadFile(name)
+			for _, m := range mention.FindAllStringSubmatch(string(text), -1) {
+				found++
+				if page, err := os.ReadFile(m[2]); err != nil || !strings.Contains(string(page), "# "+m[1]+"\n") {
+					t.Errorf("%s names the section %q of %s, which doesn't exist", name, m[1], m[2])
+				}
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if found == 0 {
+		t.Error("found no message that names a section")
+	}
+}

@@ -1,4 +1,4 @@
-# Example Prometheus alerts. docs/operations.md says what to do about each.
+# Example Prometheus alerts. spec/monitoring.md says what to do about each.
 #
 # Scrape /metrics of the voters and camp servers as the job "emberline". A camp without a
 # link is ordinary, so no alert fires merely because one can't be scraped.
@@ -13,7 +13,7 @@ groups:
           summary: >-
             No voter is the primary, so bookings stay tentative. `emberline status` at a voter says why.
             If it waits for a voter that will never come back, `emberline voters remove --lost NAME` ends the wait.
-            See "A lost voter, and no primary" and "Lost majority".
+            See "A lost voter, and no primary" and "Lost majority" in docs/emergencies.md.
 
       - alert: EmberlineAlarm
         expr: emberline_alarm == 1
@@ -25,7 +25,7 @@ groups:
         expr: emberline_disk_low == 1
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} stores only its own writes. See "Full disk".'
+          summary: '{{ $labels.instance }} stores only its own writes. See "Full disk" in docs/emergencies.md.'
 
       - alert: EmberlineVoterDown
         expr: up{job="emberline"} == 0 and on (instance) last_over_time(emberline_info{role="voter"}[1d])
@@ -52,7 +52,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.instance }} has had a write tentative for over an hour. See "No link at all".'
+          summary: '{{ $labels.instance }} has had a write tentative for over an hour. See "No link at all" in docs/operations.md.'
 
       # The next two are by the voters' word, so they cover machines that can't be scraped.
       - alert: EmberlineReplicaNeedsSomebody

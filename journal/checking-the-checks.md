@@ -89,7 +89,7 @@ A reader who had written none of them took the changes from bb040d9 to 19a6b1d.
 |-|-|-|
 | With a thief, a write may commit before one that its origin held, if that has a stamp over 2^62 | The excuse held without a thief too, where such a stamp could only be a bug's | It needs a thief |
 | A laptop under the thief may lag | It was also let off an alarm, a client left waiting, and a neighbour that is ahead | None of these is excused |
-| The stolen laptop was no longer cloned, after a false alarm | A copy of its folder in honest hands, as when [it turns up](../docs/operations.md#lost-laptop) | It is cloned, and what it held counts as relayed by him |
+| The stolen laptop was no longer cloned, after a false alarm | A copy of its folder in honest hands, as when [it turns up](../docs/emergencies.md#lost-laptop) | It is cloned, and what it held counts as relayed by him |
 | `FuzzPrefetch` compares two states, as `Prefetch` now gives ids their keys | That it changes nothing before `Apply` | The sum, and whether the id is known, are compared then too |
 | A write with a garbled session gets 200, as the API promises | The status alone says little | The write is read back under the new token |
 

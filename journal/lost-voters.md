@@ -56,4 +56,4 @@ killed voter had sent earlier, and those repaired its log. The test now waits un
 - With an unnoticed old disk, a learner may hold Raft entries that the voters have forgotten. We have not tested that. Starting the learner empty is always safe.
 - A voter forgets that its folder was old once it has fetched the commits up to its mark and is restarted. Its Raft log is then still old. We leave that as the administrator's way on, since
   otherwise one lost voter and one restored voter of three would stop commits for ever. What it can still have forgotten is the last few entries that it acknowledged before it stopped.
-- With three voters, one lost and one empty, the command is refused. "Lost majority" in [the operations guide](../docs/operations.md#lost-majority) is the way out.
+- With three voters, one lost and one empty, the command is refused. "Lost majority" in [the operations guide](../spec/voters.md#lost-majority) is the way out.

@@ -32,7 +32,7 @@ A tentative write may have existed nowhere else. So that wait also ends when the
 A stolen hub could withhold that word for ever, so a laptop that is the way to the primary counts as serving once its time to hold reads is up. He gains nothing, as he could always claim to serve.
 
 A sole voter that is restored from a backup gives out the lost commit numbers again, and so passes its mark in the end with a different history. The mark has no digest to notice that, as
-[it is outside the promises](../docs/operations.md#lost-majority) and its peers raise the alarm.
+[it is outside the promises](../spec/voters.md#lost-majority) and its peers raise the alarm.
 
 ## What it costs
 

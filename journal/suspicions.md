@@ -9,7 +9,7 @@ The search for bugs that found about a hundred also left 32 suspicions, which ha
 |-|-|-|
 | A camp that reaches only a voter which is low on disk is heard, has no way to the primary, and relies on a hold that is still dormant. | a test | Real, [mended](bugs/stranded-camp-got-no-hold.md). |
 | `--lost` waits for every commit that a linked camp claims. A camp that has started from a base beyond the remaining voters can't deliver them. | a test of three voters and a camp | Real, and [open](bugs/the-removal-of-a-lost-voter-waited-for-an-archived-commit.md): a mend forked the log, and was undone. |
-| The same, when all remaining voters are behind the archive. | the same test, with a disk put back; and real processes, restored from before an archive | They do wait, and must: only the lost voter had those commits, and to go on would fork the log. [The guide](../docs/operations.md#an-old-data-folder) says so. |
+| The same, when all remaining voters are behind the archive. | the same test, with a disk put back; and real processes, restored from before an archive | They do wait, and must: only the lost voter had those commits, and to go on would fork the log. [The guide](../spec/storage.md#an-old-data-folder) says so. |
 | A replica that has a voter's revocation but no base takes a laptop for a forger, if that offers a base which this voter signed before. | a test | Real, [mended](bugs/a-laptop-with-an-old-voters-base-was-taken-for-a-forger.md). |
 | `retire` vouches for an empty or old data folder without a look at the mark. | a test | Real, [mended](bugs/an-empty-backup-replaced-a-good-one.md). |
 | A damaged `emberline.json` is answered with "choose another folder", although the writes beside it are sound. | a test | Real, [mended](bugs/a-damaged-tail-cost-the-history.md). |

@@ -30,7 +30,7 @@ This is the record that the page on guarantees used to carry. "Held" means that 
 | An [urgent write](../spec/urgent.md) passes its site's backlog, unless it depends on it | Held at 251f05bb |
 | A return that is broken off loses and doubles nothing | Held in 23 returns of 24,000 or 40,000 writes, whose link was cut or server killed after 0.8 to 3.2 s; 6 were nearly over by then |
 | After a start, reads wait until the replica has caught up with the peers in reach | Held for 22 camp servers restarted in mid-return, on `geo` and `thin`; 9 had an old or empty disk |
-| A replica with [an old data folder](../docs/operations.md#an-old-data-folder) serves no reads until it is back at its mark | Held at 61c4a82 |
+| A replica with [an old data folder](../spec/storage.md#an-old-data-folder) serves no reads until it is back at its mark | Held at 61c4a82 |
 | What a write's origin had seen commits before it, unless it is an express copy, what was seen is an express copy that is declined, or [sites must take turns](../spec/limits.md) | Held for a batch, and for batches sent in turn to one replica. The rest was not tried independently. |
 | The log holds each write as it was sent | Held, also for 16,900 look-alike writes over satellite links and in carried files |
 | A wrong clock costs no safety | Held at 251f05bb |

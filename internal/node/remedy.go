@@ -72,7 +72,7 @@ func (n *Node) setHistoryAside(_ *Config, cause error) error {
 		return err
 	} else if slices.Equal(roster.Voters, []commit.Voter{VoterOf(n.cfg.Identity)}) {
 		return errors.New("the only voter has nobody to fetch it from again. Keep the folder, " +
-			"and take only the history from a backup: see \"Damaged disk\" in the operations guide")
+			"and take only the history from a backup: see \"Damaged disk\" in docs/emergencies.md")
 	}
 	n.cfg.Log.Error("setting damaged history aside, to fetch it again", "err", cause)
 	return store.SetHistoryAside(n.cfg.Dir)

@@ -65,7 +65,7 @@ func (v *voter) neededBecause() string {
 	for _, other := range v.members.roster.Voters {
 		switch l := v.links.toVoter(other); {
 		case other == v.members.asVoter() && len(v.members.roster.Voters) == 1:
-			return "it is the only voter; see \"Damaged disk\" in the operations guide"
+			return "it is the only voter; see \"Damaged disk\" in docs/emergencies.md"
 		case other == v.members.asVoter():
 		case l == nil:
 			return other.Name + " is out of reach"

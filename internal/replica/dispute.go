@@ -61,7 +61,7 @@ func (r Reporter) Disputed() string {
 	var why string
 	if d := r.dispute; d.With != "" {
 		why = fmt.Sprintf("there are two logs: that of %s and this replica's have forked at or before commit %d, so nothing is called final here. "+
-			"See \"Two logs\" in the operations guide", d.With, d.Commit)
+			"See \"Two logs\" in docs/emergencies.md", d.With, d.Commit)
 	}
 	return cmp.Or(r.succession.explain(), why)
 }

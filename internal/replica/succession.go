@@ -238,7 +238,7 @@ func (s *succession) explain() string {
 		return ""
 	}
 	return fmt.Sprintf("%s has been restored or moved to the machine at %s, so this one takes no part and calls nothing final; "+
-		"it hands its tentative writes to a voter in reach. See \"A replaced machine\" in the operations guide", s.Self.Name, s.claims.Of(s.Credential.ID).Addr)
+		"it hands its tentative writes to a voter in reach. See \"A replaced machine\" in docs/emergencies.md", s.Self.Name, s.claims.Of(s.Credential.ID).Addr)
 }
 
 // hearClaims takes claims from a link, or from a carried file if that is nil.

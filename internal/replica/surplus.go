@@ -68,7 +68,7 @@ func (r *Replica) watchSurplus() {
 
 // surplusAlarm is empty unless this replica has such commits, or is a voter that has been shown some.
 func (r *Replica) surplusAlarm() string {
-	const text = "there are two logs: %s has commits up to %d, but the primary has only %d. See \"Two logs\" in the operations guide"
+	const text = "there are two logs: %s has commits up to %d, but the primary has only %d. See \"Two logs\" in docs/emergencies.md"
 	if r.surplus.lasts() {
 		return fmt.Sprintf(text, "this replica", r.db.head(), r.surplus.last.Commit)
 	}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,38 +21,87 @@ import (
 )
 
 var (
-	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```|<!-- (.*?) -->")
-	peerAddress  = regexp.MustCompile(`\w+:7401`)
-	prompt       = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n((?:[^$\n]*\n)*)`)
+	consoleBlock   = regexp.MustCompile("(?s)```console\n(.*?)```|<!-- (.*?) -->")
+	sectionHeading = regexp.MustCompile(`(?m)^#+ `)
+	peerAddress    = regexp.MustCompile(`\w+:7401`)
+	prompt         = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n((?:[^$\n]*\n)*)`)
 )
 
-// TestOperationsGuide types every command of docs/deploying.md and then of docs/operations.md. The lines
-// under a command must be in its output, and the pages' comments say which disaster happens where.
+func readPage(t *testing.T, name string) string {
+	page, err := os.ReadFile("../../../" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(page)
+}
+
+// TestEachProcedureOfTheManual types every section of the operator's checklists and of the emergencies,
+// each into a cluster that has just been deployed and backed up as the manual says. The lines under a
+// command must be in its output, and the pages' comments say which disaster happens where.
 // In the end every booking that was acknowledged on the way must be final.
+func TestEachProcedureOfTheManual(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	sections := map[string]string{}
+	for _, section := range sectionHeading.Split(readPage(t, "docs/operations.md")+readPage(t, "docs/emergencies.md"), -1) {
+		if title, text, _ := strings.Cut(section, "\n"); strings.Contains(text, "```console") {
+			sections[title] = text
+		}
+	}
+	deployed := readPage(t, "docs/deploying.md")
+	for _, voter := range []string{"hq", "east", "west"} {
+		deployed += strings.ReplaceAll(sections["Backups"], "east", voter)
+	}
+	delete(sections, "Backups")
+	restored := func(voter string) string {
+		return fmt.Sprintf("%s$ (cd $EMBERLINE_HOME && rm -r data identity && tar -xf ../%[1]s.tar) && emberline restore %[1]s.backup", voter)
+	}
+	// What must have happened first, where the section's own comments can't say it.
+	before := map[string]string{
+		"A replaced machine": sections["Lost majority"],
+		"Two logs": "<!-- blackout valley laptop -->" +
+			console(`camp$ emberline book T-22 "tomorrow 06:00-07:00" --wait`) +
+			"<!-- blackout camp hq east west -->" + console(
+			restored("hq"), restored("east"), restored("west"),
+			"hq$ systemctl start emberline",
+			"east$ systemctl start emberline",
+			"west$ systemctl start emberline",
+			"hq$ emberline status\n`emberline voters force --give-up ridge,valley`",
+			"hq$ emberline voters force --give-up ridge,valley",
+			`hq$ emberline book T-22 "tomorrow 06:00-07:00" --wait`,
+			"camp$ systemctl start emberline",
+		),
+	}
+	for title, section := range sections {
+		t.Run(title, func(t *testing.T) {
+			a := newAgency(t)
+			a.follow(deployed + before[title] + section)
+			if title == "Two logs" { // the camp's booking was given up, and only its export has it
+				a.must(a.shell(a.machine("camp"), "cat other-log.csv", a.booked[1]))
+				a.booked = slices.Delete(a.booked, 1, 2)
+			}
+			a.expectPrivate("east.tar", "hq.tar")
+			voters := []string{"east", "east2"}
+			a.expectAllFinal(voters[slices.IndexFunc(voters, func(name string) bool { return a.machine(name).service != nil })])
+		})
+	}
+}
+
+// TestOperationsGuide takes one cluster through all those procedures, each on top of the earlier ones,
+// and then types those for a cluster's only voter.
 func TestOperationsGuide(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	var guide string
-	for _, name := range []string{"deploying.md", "operations.md"} {
-		page, err := os.ReadFile("../../../docs/" + name)
-		if err != nil {
-			t.Fatal(err)
-		}
-		guide += string(page)
-	}
+	guide := readPage(t, "docs/emergencies.md") + readPage(t, "spec/storage.md") + readPage(t, "spec/voters.md")
 	blockAfter := func(comment string) string {
 		return regexp.MustCompile("(?s)<!-- " + comment + " -->\n```.*?```").FindString(guide)
 	}
 	repairOf := func(store string) string { return blockAfter("damage " + store) }
 	t.Run("six machines", func(t *testing.T) {
 		a := newAgency(t)
-		a.follow(strings.NewReplacer(repairOf("solo history"), "", blockAfter("started empty"), "").Replace(guide))
+		a.follow(readPage(t, "docs/deploying.md") + readPage(t, "internal/lab/e2e/testdata/a_bad_year.txt"))
 		a.expectAllFinal("north3")
-		for _, keys := range []string{"east.tar", "hq.tar"} {
-			if info, err := os.Stat(filepath.Join(a.dir, keys)); err != nil || info.Mode().Perm() != 0o600 {
-				t.Errorf("others can read %s: %v", keys, err)
-			}
-		}
+		a.expectPrivate("east.tar", "hq.tar")
 	})
 	t.Run("a voter that was started empty", func(t *testing.T) {
 		a := newAgency(t)
@@ -129,6 +179,14 @@ func (a *agency) expectAllFinal(voter string) {
 	}
 }
 
+func (a *agency) expectPrivate(files ...string) {
+	for _, keys := range files {
+		if info, err := os.Stat(filepath.Join(a.dir, keys)); err != nil || info.Mode().Perm() != 0o600 {
+			a.t.Errorf("others can read %s: %v", keys, err)
+		}
+	}
+}
+
 // damage kills a replica, and spoils one of its two stores.
 func (a *agency) damage(name, store string) {
 	_ = a.machine(name).stop(syscall.SIGKILL) // which Wait reports as an error
@@ -181,7 +239,7 @@ func (a *agency) enter(m *machine, line, want string) {
 		a.startService(m)
 	case "systemctl stop emberline":
 		a.must(m.stop(syscall.SIGTERM))
-	case "emberline status", "emberline voters", "emberline replicas": // as an operator would, until it says what it should
+	case "emberline status", "emberline voters", "emberline replicas", "emberline replicas --problems": // as an operator would, until it says what it should
 		eventually(a.t, func() error { return a.shell(m, line, want) })
 	default:
 		a.must(a.shell(m, line, want))

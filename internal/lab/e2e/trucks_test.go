@@ -3,22 +3,17 @@
 package e2e
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"emberline/internal/long"
 )
 
-// TestTrucksGuide types every command of docs/trucks.md, and then those that must be refused.
+// TestTrucksGuide types every command of docs/trucks.md and spec/machines.md, and then those that must be refused.
 func TestTrucksGuide(t *testing.T) {
 	long.Only(t)
-	guide, err := os.ReadFile("../../../docs/trucks.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	a := newAgency(t)
-	a.follow(string(guide))
+	a.follow(readPage(t, "docs/trucks.md") + readPage(t, "spec/machines.md"))
 	a.expectAllFinal("west")
 	for _, refused := range [][3]string{
 		{"hq", "invite --role lone t4 t1", "t1 is enrolled already"},
