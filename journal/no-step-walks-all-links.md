@@ -33,7 +33,7 @@ A lone replica is a laptop, so it is in no directory, tells no clock and is no a
   A claim to be ahead of the voter is looked at as it comes, since by the link's turn it might no longer be one.
 - Lists of links are ordered by a number and searched by halves, and links are found by name or key in maps.
 - The median is kept until a clock or a link changes.
-- A new key or member is saved as a small note beside its list (`replica/notes.go`). The list is saved whole when those are a quarter of it, or have stopped coming for 5 s, so release 0.3.1 finds it complete after a rollback.
+- A new key or member is saved as a small note beside its list (`replica/notes.go`). The list is saved whole when those are a quarter of it, and always [while a rollback to 0.3.1 is possible](bugs/a-rollback-forgot-replicas.md).
   Saving it only now and then would have been simpler, but a crash would lose keys that an operator needs for a revocation.
 - A Hello has a hash of the sender's records of camps, and only a peer whose hash differs is sent them all. A link otherwise opens with the voters and the peer's own site.
 

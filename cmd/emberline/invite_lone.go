@@ -10,8 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/enrol"
 	"emberline/internal/exchange"
+	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -24,7 +26,8 @@ type knownFleet struct {
 	err        error           // if it could not be asked
 	live, lone map[string]bool // by name, those that are not revoked
 	sites      map[string]bool // of camps and offices, in lower case
-	releases   map[string]string
+	listed     map[string]bool // by name, all of which a voter has heard
+	level      release.Level
 }
 
 func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
@@ -34,7 +37,7 @@ func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	f := knownFleet{live: map[string]bool{}, lone: map[string]bool{}, sites: map[string]bool{}, releases: map[string]string{}}
+	f := knownFleet{live: map[string]bool{}, lone: map[string]bool{}, sites: map[string]bool{}, listed: map[string]bool{}}
 	d, err := (&clientFlags{URL: c.URL}).open(h)
 	if err != nil {
 		return knownFleet{err: err}
@@ -47,13 +50,14 @@ func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
 	}
 	census, err := d.Replicas(ctx)
 	for _, r := range census.Replicas {
-		if f.releases[r.Name] = r.Version; r.Lone {
+		if f.listed[r.Name] = true; r.Lone {
 			f.live[r.Name], f.lone[r.Name] = true, true
 		} else {
 			f.sites[strings.ToLower(r.Site)] = true
 		}
 	}
-	f.err = errors.Join(errKeys, err)
+	status, errStatus := d.Status(ctx)
+	f.level, f.err = release.Level(status.Level), errors.Join(errKeys, err, errStatus)
 	return f
 }
 
@@ -70,7 +74,7 @@ func (c *inviteCmd) inviteLone(inviter *enrol.Inviter, known func() knownFleet) 
 	if fleet.err != nil {
 		return fmt.Errorf("this voter must be serving, to say which names are free: %w", fleet.err)
 	}
-	if err := fleet.admit(names, inviter.Voters, c.Replace); err != nil {
+	if err := fleet.admit(names, c.Replace); err != nil {
 		return exitError{exitInvalid, fmt.Errorf("nobody was invited: %w", err)}
 	}
 	offers := make([]enrol.Offer, len(names))
@@ -136,13 +140,12 @@ func (c *inviteCmd) loneNames() (names []string, err error) {
 }
 
 // admit says why some lone replicas can't be added, if so.
-func (f knownFleet) admit(names, voters []string, replaces bool) error {
-	// Those keep track of only 1,024 sites, and a force at one would not hear from the others of their lone replicas.
-	if old := slices.DeleteFunc(slices.Clone(voters), func(v string) bool { return f.releases[v] != "" && !strings.HasPrefix(f.releases[v], "0.3.") }); len(old) > 0 {
-		return fmt.Errorf("lone replicas need release 0.4.0 or later at every voter; upgrade and start %s first", strings.Join(old, " and "))
+func (f knownFleet) admit(names []string, replaces bool) error {
+	if f.level < booking.AgencyLevel { // until then a voter may go back to release 0.3.1, whose force would overlook a dark one
+		return fmt.Errorf("lone replicas need rules level %d, and level %d is in force; an administrator raises it with `emberline upgrade`", booking.AgencyLevel, f.level)
 	}
 	count := len(f.live)
-	for name := range f.releases {
+	for name := range f.listed {
 		if !f.live[name] {
 			count++
 		}
@@ -153,10 +156,10 @@ func (f knownFleet) admit(names, voters []string, replaces bool) error {
 	}
 	var faults []error
 	for _, name := range names {
-		switch _, listed := f.releases[name]; {
+		switch {
 		case f.sites[strings.ToLower(name)]:
 			faults = append(faults, fmt.Errorf("%s is the name of a camp or an office, and a lone replica's name is also that of its site", name))
-		case listed && !f.lone[name]:
+		case f.listed[name] && !f.lone[name]:
 			faults = append(faults, fmt.Errorf("%s is the name of a server", name))
 		case f.live[name] && !replaces:
 			faults = append(faults, enrol.Taken(name))

@@ -1,13 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/booking"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -38,6 +39,7 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 	perKey := map[int]int{}
 	for _, n := range []int{200, 800} {
 		g, saved := newVoterAmong(t), 0
+		g.db.rules.FirstLevel = booking.AgencyLevel
 		for i := range n {
 			before := notesOf(g, noteKeys)
 			g.step(Enrolled{Key: certified(wire.Member{Name: fmt.Sprint("truck-", 1000+i), Role: wire.Laptop})})
@@ -52,14 +54,24 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 		if g.restart(); len(g.members.keys) != n+1 {
 			t.Errorf("after a restart it has %d of %d keys", len(g.members.keys), n+1)
 		}
-		g.pass(2*listQuietFor+time.Second, nil)
-		var whole auth.Keys
-		if g.must(loadNote(g.Tail, noteKeys, &whole)); len(whole) != n+1 || len(notesOf(g, noteKeys)) != 1 {
-			t.Errorf("release 0.3.1 would find %d of %d keys", len(whole), n+1)
-		}
 	}
 	if perKey[800] > perKey[200]*3/2 {
 		t.Errorf("bytes saved for each key, by their number: %v", perKey)
+	}
+}
+
+// Release 0.3.1 reads only the whole lists, and a rollback may follow any crash.
+func TestListsStayWholeWhileARollbackIsPossible(t *testing.T) {
+	g := newVoterAmong(t)
+	g.db.rules.FirstLevel = booking.AgencyLevel - 1
+	for i := range wholeListMax + 10 {
+		g.greeted(wire.Member{Name: fmt.Sprint("server-", i), Site: fmt.Sprint("camp-", i), Role: wire.Camp})
+	}
+	var keys auth.Keys
+	var members []wire.Member
+	g.must(errors.Join(loadNote(g.Tail, noteKeys, &keys), loadNote(g.Tail, noteMembers, &members)))
+	if want := wholeListMax + 11; len(keys) != want || len(members) != want {
+		t.Errorf("release 0.3.1 would find %d keys and %d members of %d", len(keys), len(members), want)
 	}
 }
 

@@ -3,8 +3,9 @@ package replica
 import (
 	"encoding/json"
 	"fmt"
-	"time"
 
+	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/store"
 )
 
@@ -61,27 +62,22 @@ func saveNote(tail *store.Tail, name string, value any) {
 }
 
 // A listNote is a list that may be too long to save for each new item. Those go into small notes beside it,
-// until they are a quarter of the list or have stopped coming.
+// until they are a quarter of the list. Release 0.3.1 reads only the list, so that stays whole while a rollback is possible.
 type listNote[T any] struct {
-	tail *store.Tail
-	name string
-
-	added, seen int // small notes: now, and when it last looked
-	lookedAt    time.Duration
+	tail  *store.Tail
+	name  string
+	level func() release.Level // in force
+	added int                  // small notes
 }
 
-const (
-	// A list of up to wholeListMax items is always saved whole, and a longer one once it has not grown for listQuietFor.
-	wholeListMax = 128
-	listQuietFor = 5 * time.Second
-)
+// A list of up to wholeListMax items is always saved whole.
+const wholeListMax = 128
 
 func (n *listNote[T]) addition(i int) string { return fmt.Sprint(n.name, "+", i) }
 
-// load returns the list as it was last saved whole, and what has been added. If an earlier release
-// has run since, that may be in the list too, or be older than what the list has.
-func (n *listNote[T]) load(tail *store.Tail, name string) (whole, added []T, err error) {
-	n.tail, n.name = tail, name
+// load returns the list as it was last saved whole, and what has been added.
+func (n *listNote[T]) load(tail *store.Tail, name string, level func() release.Level) (whole, added []T, err error) {
+	n.tail, n.name, n.level = tail, name, level
 	for err = loadNote(tail, name, &whole); err == nil && tail.Note(n.addition(n.added)) != nil; n.added++ {
 		var items []T
 		err = loadNote(tail, n.addition(n.added), &items)
@@ -92,7 +88,7 @@ func (n *listNote[T]) load(tail *store.Tail, name string) (whole, added []T, err
 
 // add saves some items that have just entered a list of some length.
 func (n *listNote[T]) add(length int, whole func() []T, items ...T) {
-	if length <= wholeListMax || n.added >= length/4 {
+	if length <= wholeListMax || n.added >= length/4 || n.level() < booking.AgencyLevel {
 		n.save(whole())
 		return
 	}
@@ -105,16 +101,6 @@ func (n *listNote[T]) save(whole []T) {
 		n.added--
 		n.tail.DropNote(n.addition(n.added))
 	}
-}
-
-func (n *listNote[T]) saveIfQuiet(now time.Duration, whole func() []T) {
-	if now-n.lookedAt < listQuietFor {
-		return
-	}
-	if n.added > 0 && n.added == n.seen {
-		n.save(whole())
-	}
-	n.seen, n.lookedAt = n.added, now
 }
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.

@@ -7,6 +7,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 [The hunt after 0.3.0](../the-hunt-after-0.3.0.md) says how these were found.
 
 - [An archive that a camp lacks hid a final booking](an-archive-that-a-camp-lacks-hides-a-final-booking.md)
+- [A rollback to 0.3.1 forgot some replicas](a-rollback-forgot-replicas.md)
 - [A backup after a salvage replaced the last copy of a lost write](a-backup-after-a-salvage-replaced-the-last-copy.md)
 - [A backup after a wipe replaced the last copy of a write](a-backup-after-a-wipe-replaced-the-last-copy.md)
 - [A backup that was restored at a new machine was served as current](a-backup-at-a-new-machine-was-served-as-current.md)

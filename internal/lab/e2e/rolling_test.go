@@ -10,6 +10,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
+	"emberline/internal/release"
 )
 
 const lastRelease = "027dbb4e"
@@ -117,4 +118,29 @@ func (l *lab) expectOneLog(writes []client.Write) {
 			l.t.Errorf("%s has the bookings %v, and the first replica %v", name, list, bookings[0])
 		}
 	}
+}
+
+// The last release doesn't read the list of lone replicas. After a rollback, its force would give up a dark one's final results unasked.
+func TestLoneReplicasWaitUntilThereIsNoWayBack(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	office := newComputer(t)
+	office.binary = buildCommit(t, lastRelease)
+	office.run("init", "--api", office.api, "--listen", office.peer)
+	office.switchOn()
+	office.commits(fleet()...)
+	office.shutDown()
+	office.binary = emberline
+	office.switchOn()
+	office.commits(bookTender("desk:1"))
+	office.refuses("emberline upgrade", "invite", "t1", "--role", "lone")
+
+	office.run("upgrade", "--yes")
+	office.enrols("t1", "--role", "lone").commits(bookTender("truck:1"))
+}
+
+func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	upgrade{buildCommit(t, lastRelease), emberline, "0.3.1", release.Name, release.LevelMax, []client.Write{putTenderLimit("use:1")}}.follow(t)
 }
