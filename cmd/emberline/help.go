@@ -66,5 +66,5 @@ In a calendar, each event keeps its UID, and gets a higher SEQUENCE when it chan
 }
 
 func (*revokeReplicaCmd) Help() string {
-	return `This revokes the machine's key, and the tokens so far in its name, unless another key has that name now. At the first voter it also revokes the administrator's token that init made. A name will do if the replica that you ask has met just one key of it. Give it as NAME@SITE for a laptop of another site. A voter must be removed from the commit group first.`
+	return `This revokes the machine's key, and the tokens so far in its name, unless another key has that name now. At the first voter it also revokes the administrator's token that init made. Give the key, which ` + "`revoke find`" + ` lists. A name will do only for a voter, which must be removed from the commit group first.`
 }
