@@ -13,6 +13,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/notes"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -60,7 +61,7 @@ func (r Reporter) AwaitsBackup() state.Season { return r.archivist.awaitsBackup(
 func (a *archivist) noteBackedUp(s state.Season) {
 	if s == a.awaitsBackup() && s.Commit != 0 {
 		a.backedUp = s
-		saveNote(a.Tail, noteBackedUp, s)
+		notes.Save(a.Tail, notes.BackedUp, s)
 		a.db.flush.tail.want(a.Tail.SyncPoint())
 	}
 }

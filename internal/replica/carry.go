@@ -11,6 +11,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -36,7 +37,7 @@ func (c Courier) positions() (map[string]bayou.CSN, error) {
 
 func carriedPositions(tail *store.Tail) (map[string]bayou.CSN, error) {
 	positions := map[string]bayou.CSN{}
-	err := loadNote(tail, noteCarried, &positions)
+	err := notes.Load(tail, notes.Carried, &positions)
 	return positions, err
 }
 
@@ -155,7 +156,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 		clear(positions)
 	}
 	positions[hello.Self.Site] = hello.Commit
-	saveNote(c.Tail, noteCarried, positions)
+	notes.Save(c.Tail, notes.Carried, positions)
 	return &Delivery{From: hello.Self, Stated: hello.Commit, hello: hello, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), seqs: map[bayou.Stream][]uint64{}}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -73,7 +74,7 @@ func loadCensus(e *env, ls *links, met auth.Keys, revocations *auth.Watch) (*cen
 		return nil, err
 	}
 	c := &census{env: e, links: ls, lone: lone, entries: map[string]censusEntry{}, shares: map[string]int{}}
-	err = loadNote(e.Tail, noteCensus, &c.entries)
+	err = notes.Load(e.Tail, notes.Census, &c.entries)
 	for _, key := range slices.Backward(met) { // release 0.3.0 saved none
 		c.noteServersKey(key)
 	}
@@ -91,7 +92,7 @@ func (c *census) noteServersKey(key auth.Key) {
 }
 
 func (c *census) save() {
-	saveNote(c.Tail, noteCensus, c.entries)
+	notes.Save(c.Tail, notes.Census, c.entries)
 	c.savedAt = c.Now()
 	c.noteSaved()
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"emberline/internal/replica/notes"
+)
 
 // A clusterClock is the primary's time as this replica knows it: what the last beacon said, and how
 // long the replica has run since. It stands still while the machine is off, so it errs only
@@ -20,7 +24,7 @@ const (
 )
 
 func (c *clusterClock) load(e *env) error {
-	err := loadNote(e.Tail, noteClock, &c.noted)
+	err := notes.Load(e.Tail, notes.Clock, &c.noted)
 	c.said, c.at = c.noted, e.Now()
 	return err
 }
@@ -39,7 +43,7 @@ func (c *clusterClock) noteIfDue(e *env, space Space) {
 	now := c.read(e.Now())
 	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
 		c.noted = now.Unix()
-		saveNote(e.Tail, noteClock, c.noted)
+		notes.Save(e.Tail, notes.Clock, c.noted)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -47,7 +48,7 @@ const (
 
 func (c *contacts) load(e *env) error {
 	var saved map[string]savedContact
-	err := loadNote(e.Tail, noteSites, &saved)
+	err := notes.Load(e.Tail, notes.Sites, &saved)
 	for site, s := range saved {
 		c.note(site, contact{at: e.Now() - max(e.Wall().Sub(s.At), 0), commit: s.Commit, waiting: s.Waiting, own: s.Own, saved: true})
 	}
@@ -68,7 +69,7 @@ func (c *contacts) saveIfDue(e *env, now time.Duration) {
 		c.sites[site] = last
 	}
 	c.savedAt = now
-	saveNote(e.Tail, noteSites, saved)
+	notes.Save(e.Tail, notes.Sites, saved)
 }
 
 func (c *contacts) report(e *env, db *database, ls *links, router *topology.Router) {

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -82,7 +83,7 @@ func (r *Replica) meetOtherLog(peer string, vouchedBy schema.Credential, at bayo
 }
 
 func (r *Replica) saveDispute() {
-	saveNote(r.Tail, noteDispute, r.dispute)
+	notes.Save(r.Tail, notes.Dispute, r.dispute)
 	r.db.flush.tail.want(r.Tail.SyncPoint())
 }
 
@@ -141,7 +142,7 @@ func (r *Replica) tickDispute(links []*Link, now time.Duration) {
 	case r.awake-d.calmSince >= disputeLasts:
 		r.Log.Info("the other log is gone, and results are called final again", "peer", d.With)
 		*d = dispute{}
-		r.Tail.DropNote(noteDispute)
+		r.Tail.DropNote(notes.Dispute)
 	}
 	if r.dispute.With != "" { // then no link may wait for its turn
 		links = r.links.greeted()

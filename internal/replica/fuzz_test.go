@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func FuzzMembersNote(f *testing.F) {
 	f.Add([]byte(`[{"Name":"self","Site":"elsewhere","Since":9223372036854775807},{"Site":"here"},null]`))
 	f.Fuzz(func(t *testing.T, note []byte) {
 		g := newLaptop(t)
-		g.Tail.SetNote(noteMembers, note)
+		g.Tail.SetNote(notes.Members, note)
 		if must(g.Tail.Flush()); g.boot() == nil {
 			g.load().greeted(wire.Member{Name: "peer", Role: wire.Camp, Site: "here"})
 			g.write("own:1")

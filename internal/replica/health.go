@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (r *Replica) checkHealth(now time.Duration) {
 
 func (r *Replica) noteBackup() {
 	if r.health.backedUp = r.Wall().Unix(); r.isVoter() && r.db.space != Full {
-		saveNote(r.Tail, noteBackupAt, r.health.backedUp)
+		notes.Save(r.Tail, notes.BackupAt, r.health.backedUp)
 		r.db.flush.tail.want(r.Tail.SyncPoint())
 	}
 }

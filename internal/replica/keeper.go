@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -69,24 +70,24 @@ type keeperBook struct {
 }
 
 func (k *keeper) load() error {
-	if k.Tail.Note(noteKeeper) == nil {
-		if k.Tail.Note(noteTouch) != nil {
+	if k.Tail.Note(notes.Keeper) == nil {
+		if k.Tail.Note(notes.Touch) != nil {
 			k.book.From = 1 // an earlier release has been in touch with this folder
 		}
-		saveNote(k.Tail, noteKeeper, k.book)
+		notes.Save(k.Tail, notes.Keeper, k.book)
 	}
-	if err := loadNote(k.Tail, noteKeeper, &k.book); err != nil {
+	if err := notes.Load(k.Tail, notes.Keeper, &k.book); err != nil {
 		return err
 	}
 	if k.isServer() && k.Wall().Sub(time.Unix(k.touch.at, 0)).Abs() >= cutOffAfter && !k.book.Unsure {
 		k.book.Unsure = true
-		saveNote(k.Tail, noteKeeper, k.book)
+		notes.Save(k.Tail, notes.Keeper, k.book)
 	}
 	return k.reliance.load()
 }
 
 func (k *keeper) save() {
-	saveNote(k.Tail, noteKeeper, k.book)
+	notes.Save(k.Tail, notes.Keeper, k.book)
 	k.savedAt = k.Tail.SyncPoint()
 	k.db.flush.tail.want(k.savedAt)
 }

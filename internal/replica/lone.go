@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/commit"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -44,9 +45,9 @@ const (
 
 func loadLoneCensus(e *env, ls *links, revocations *auth.Watch) (*loneCensus, error) {
 	c := &loneCensus{env: e, links: ls, revocations: revocations}
-	for _, note := range e.Tail.NotesFrom(noteLone) {
+	for _, note := range e.Tail.NotesFrom(notes.Lone) {
 		entry := new(loneEntry)
-		if err := loadNote(e.Tail, note, &entry.censusEntry); err != nil {
+		if err := notes.Load(e.Tail, note, &entry.censusEntry); err != nil {
 			return nil, err
 		}
 		c.entries = append(c.entries, entry)
@@ -103,7 +104,7 @@ func (c *loneCensus) note(r wire.Report, firstHand bool) (news bool) {
 }
 
 func (c *loneCensus) save(e *loneEntry) {
-	saveNote(c.Tail, noteLone+e.Name, e.censusEntry)
+	notes.Save(c.Tail, notes.Lone+e.Name, e.censusEntry)
 	e.unsaved = false
 }
 
@@ -151,7 +152,7 @@ func (c *loneCensus) tick() {
 	for _, e := range revoked {
 		i, _ := c.search(e.Name)
 		c.entries = slices.Delete(c.entries, i, i+1)
-		c.Tail.DropNote(noteLone + e.Name)
+		c.Tail.DropNote(notes.Lone + e.Name)
 	}
 	if len(c.untold) < loneToldMax/2 && now-c.toldAt < reportEvery {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/booking"
+	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -41,15 +42,15 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 		g, saved := newVoterAmong(t), 0
 		g.db.rules.FirstLevel = booking.AgencyLevel
 		for i := range n {
-			before := notesOf(g, noteKeys)
+			before := notesOf(g, notes.Keys)
 			g.step(Enrolled{Key: certified(wire.Member{Name: fmt.Sprint("truck-", 1000+i), Role: wire.Laptop})})
-			for name, note := range notesOf(g, noteKeys) {
-				if note != before[name] && i >= wholeListMax {
+			for name, note := range notesOf(g, notes.Keys) {
+				if note != before[name] && i >= notes.WholeListMax {
 					saved += len(note)
 				}
 			}
 		}
-		perKey[n] = saved / (n - wholeListMax)
+		perKey[n] = saved / (n - notes.WholeListMax)
 		g.work()
 		if g.restart(); len(g.members.keys) != n+1 {
 			t.Errorf("after a restart it has %d of %d keys", len(g.members.keys), n+1)
@@ -64,13 +65,13 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 func TestListsStayWholeWhileARollbackIsPossible(t *testing.T) {
 	g := newVoterAmong(t)
 	g.db.rules.FirstLevel = booking.AgencyLevel - 1
-	for i := range wholeListMax + 10 {
+	for i := range notes.WholeListMax + 10 {
 		g.greeted(wire.Member{Name: fmt.Sprint("server-", i), Site: fmt.Sprint("camp-", i), Role: wire.Camp})
 	}
 	var keys auth.Keys
 	var members []wire.Member
-	g.must(errors.Join(loadNote(g.Tail, noteKeys, &keys), loadNote(g.Tail, noteMembers, &members)))
-	if want := wholeListMax + 11; len(keys) != want || len(members) != want {
+	g.must(errors.Join(notes.Load(g.Tail, notes.Keys, &keys), notes.Load(g.Tail, notes.Members, &members)))
+	if want := notes.WholeListMax + 11; len(keys) != want || len(members) != want {
 		t.Errorf("release 0.3.1 would find %d keys and %d members of %d", len(keys), len(members), want)
 	}
 }

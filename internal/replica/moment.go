@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"emberline/internal/replica/notes"
 )
 
 // A momentClock gives the time at which a replica accepts a write. That decides which hours an edit leaves as
@@ -49,7 +51,7 @@ const zonesApartMax = 26 * time.Hour
 const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
-	err := loadNote(c.Tail, noteMoment, &c.noted)
+	err := notes.Load(c.Tail, notes.Moment, &c.noted)
 	if c.sets = c.noted.Sets; c.noted.Name != c.Self.Name {
 		c.noted.SlowBy = 0
 	}
@@ -63,7 +65,7 @@ func (c *momentClock) load() error {
 		c.told = c.told.Add(carried.Sub(c.known))
 		c.learn(carried)
 	}
-	return errors.Join(err, loadNote(c.Tail, noteErrors, &c.errors), loadNote(c.Tail, noteSets, &c.setsThen))
+	return errors.Join(err, notes.Load(c.Tail, notes.Errors, &c.errors), notes.Load(c.Tail, notes.Sets, &c.setsThen))
 }
 
 // now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
@@ -174,13 +176,13 @@ func (c *momentClock) tick(links []*Link, space Space) {
 	if keeps && (moved || reset || boot != c.noted.Boot) && space != Full {
 		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.Boot.Ran).Unix()
 		c.noted.Known, c.noted.Told, c.noted.SlowBy, c.noted.Sets = known.Unix(), told.Unix(), int64(c.slowBy.Seconds()), c.sets
-		saveNote(c.Tail, noteMoment, c.noted)
+		notes.Save(c.Tail, notes.Moment, c.noted)
 	}
 	if c.measureAll(); c.errorsChanged && space != Full {
 		c.errorsChanged = false
 		maps.DeleteFunc(c.setsThen, func(name string, _ int64) bool { return c.errors[name] == 0 })
-		saveNote(c.Tail, noteErrors, c.errors)
-		saveNote(c.Tail, noteSets, c.setsThen)
+		notes.Save(c.Tail, notes.Errors, c.errors)
+		notes.Save(c.Tail, notes.Sets, c.setsThen)
 	}
 	if !sure {
 		agreed = time.Time{}

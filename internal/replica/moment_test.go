@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -207,7 +208,7 @@ func TestACopiedFolderBringsNoSlowClockAlong(t *testing.T) {
 	slow.say(slow.greeted(server), wire.Clocks{slow.clock("", 0), slow.clock(agreedName, 0)})
 	slow.expectOff("beside its server", 0)
 	g := skew(install(t, neighbour), 0)
-	g.Tail.SetNote(noteMoment, slow.Tail.Note(noteMoment))
+	g.Tail.SetNote(notes.Moment, slow.Tail.Note(notes.Moment))
 	g.restart()
 	if off := g.moment.now().Sub(g.truth()); off.Abs() > agreementMax {
 		t.Errorf("its time is out by %v", off)

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/store"
@@ -39,13 +40,13 @@ type filedReceipts struct {
 	from   *Link     // nil if they are of the last run
 }
 
-func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", noteReceipts, f.number) }
+func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", notes.Receipts, f.number) }
 
 // load takes the receipts of the last run. The history must have been read. Those that no longer follow on
 // from it are dropped, and so are any that a neighbour would not believe.
 func (rf *receiptFile) load(sealers *auth.Sealers) error {
-	for _, name := range rf.Tail.NotesFrom(noteReceipts) {
-		number, badName := strconv.ParseUint(name[len(noteReceipts):], 16, 64)
+	for _, name := range rf.Tail.NotesFrom(notes.Receipts) {
+		number, badName := strconv.ParseUint(name[len(notes.Receipts):], 16, 64)
 		m, err := wire.UnpackReceipts(rf.Tail.Note(name))
 		if err := errors.Join(badName, err); err != nil {
 			return asDamage(err)

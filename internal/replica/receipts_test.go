@@ -13,6 +13,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/trust"
@@ -53,7 +54,7 @@ func TestAReceiptThatTheLogContradictsRaisesTheAlarm(t *testing.T) {
 		}
 		g.say(l, wire.Commits{Block: someLog.span(0, 0)})
 		g.run()
-		if alarm := g.report().Status().Alarm; lie != strings.Contains(alarm, "receipt") || g.db.log.Ahead() > 0 || len(g.Tail.NotesFrom(noteReceipts)) > 0 {
+		if alarm := g.report().Status().Alarm; lie != strings.Contains(alarm, "receipt") || g.db.log.Ahead() > 0 || len(g.Tail.NotesFrom(notes.Receipts)) > 0 {
 			t.Errorf("after a receipt that was false (%t), the alarm is %q, with %d receipts left", lie, alarm, g.db.log.Ahead())
 		}
 	}

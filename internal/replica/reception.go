@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -34,7 +35,7 @@ var errTurnedAway = errors.New("it says that this replica has been revoked")
 
 func (c *reception) load(e *env) error {
 	c.env = e
-	err := loadNote(e.Tail, noteTurnedAway, &c.word)
+	err := notes.Load(e.Tail, notes.TurnedAway, &c.word)
 	if c.word.Of != e.Credential.ID {
 		c.word = refusal{}
 	}
@@ -57,7 +58,7 @@ func (c *reception) hear(from auth.Key, m wire.Message) {
 		}
 	}
 	if c.word != before {
-		saveNote(c.Tail, noteTurnedAway, c.word)
+		notes.Save(c.Tail, notes.TurnedAway, c.word)
 		c.out.Moved = true
 	}
 }

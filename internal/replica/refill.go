@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
+	"emberline/internal/store"
 	"emberline/internal/topology"
 )
 
@@ -35,9 +37,9 @@ func (g refillGoal) highest() bayou.CSN { return max(g.Proven, g.Claimed) }
 
 // load ignores the note if the mark has gone, since an operator deletes that to have the folder served as it is.
 func (f *refill) load() error {
-	f.noted = f.Tail.Note(noteRefill) != nil
+	f.noted = f.Tail.Note(notes.Refill) != nil
 	f.underWay = f.noted
-	err := loadNote(f.Tail, noteRefill, &f.goal)
+	err := notes.Load(f.Tail, notes.Refill, &f.goal)
 	if f.Mark == (HighWaterMark{}) && !f.goal.Unmarked {
 		f.goal = refillGoal{}
 	}
@@ -67,7 +69,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 	}
 	if goal != f.goal && f.db.space != Full {
 		f.goal, f.noted = goal, true
-		saveNote(f.Tail, noteRefill, goal)
+		notes.Save(f.Tail, notes.Refill, goal)
 		f.db.flush.tail.want(f.Tail.SyncPoint())
 	}
 }
@@ -101,7 +103,7 @@ func (f *refill) end() {
 func (f *refill) conclude() {
 	if !f.underWay && f.noted && f.History.Synced() >= f.endedAt {
 		f.noted = false
-		f.Tail.DropNote(noteRefill)
+		f.Tail.DropNote(notes.Refill)
 	}
 }
 
@@ -133,4 +135,15 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 		return short
 	}
 	return nil
+}
+
+// NoteRestored tells the replica that will start on a tail that its history has come from a backup.
+// The mark can't always tell, since it lags, and may be an old copy itself.
+func NoteRestored(tail *store.Tail) {
+	notes.Save(tail, notes.Restored, true)
+	notes.Save(tail, notes.Claiming, true)
+	var book keeperBook
+	_ = notes.Load(tail, notes.Keeper, &book)                       // one that can't be read counts as empty
+	notes.Save(tail, notes.Keeper, keeperBook{Relied: book.Relied}) // it may have answered and lent since, or be another machine's
+	notes.Save(tail, notes.Refill, refillGoal{Restored: true, Unmarked: true})
 }

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func TestEmptyFolderServesNothingShortOfWhatItWasToldOf(t *testing.T) {
 	for _, from := range []wire.Member{office, server, neighbour} {
 		g := halfRefilled(t, from)
 		g.commit(someLog.span(1, 1))
-		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready || g.Tail.Note(noteRefill) != nil {
+		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready || g.Tail.Note(notes.Refill) != nil {
 			t.Errorf("it has all that %s had, and still waits", from.Name)
 		}
 	}

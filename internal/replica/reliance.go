@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/notes"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -47,7 +48,7 @@ const (
 )
 
 func (r *reliance) load() error {
-	err := loadNote(r.Tail, noteReliance, &r.noted)
+	err := notes.Load(r.Tail, notes.Reliance, &r.noted)
 	r.kept = r.noted
 	return err
 }
@@ -78,7 +79,7 @@ func (r *reliance) tick(horizon bayou.CSN) {
 	onlyGrown := !lost && r.kept.Dark == r.noted.Dark && head < r.noted.Owed && r.noted.Owed < r.kept.Owed
 	if r.kept != r.noted && !onlyGrown && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
 		r.noted = r.kept
-		saveNote(r.Tail, noteReliance, r.kept)
+		notes.Save(r.Tail, notes.Reliance, r.kept)
 		r.db.flush.tail.want(r.Tail.SyncPoint())
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/commit"
+	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -70,7 +71,7 @@ func loadSuccession(e *env) (*succession, error) {
 	s := &succession{env: e, claims: auth.NewClaims(e.Claims)}
 	var noted Succession
 	var restored bool
-	if err := errors.Join(loadNote(e.Tail, noteRestored, &restored), loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming)); err != nil {
+	if err := errors.Join(notes.Load(e.Tail, notes.Restored, &restored), notes.Load(e.Tail, notes.Succession, &noted), notes.Load(e.Tail, notes.Claiming, &s.claiming)); err != nil {
 		return nil, err
 	}
 	if _, err := s.claims.Learn(slices.Concat(e.Succession.Claims, noted.Claims)); err != nil || !e.isVoter() {
@@ -79,7 +80,7 @@ func loadSuccession(e *env) (*succession, error) {
 	s.own = later(e.Succession, noted)
 	s.own.Addr = LastAddr(e.Tail, e.Succession, e.Self.Name)
 	s.hasOutbid = s.claiming && !restored
-	if e.Tail.Note(noteSuccession) == nil && e.History.Synced() == 0 {
+	if e.Tail.Note(notes.Succession) == nil && e.History.Synced() == 0 {
 		group, err := e.History.LoadGroup()
 		if err != nil {
 			return nil, err
@@ -93,7 +94,7 @@ func loadSuccession(e *env) (*succession, error) {
 	}
 	record.Moved = s.own.MovedFrom != "" || e.NoAddress && !isLoopback(e.Self.Addr) // it can't tell yet
 	if s.keep(record); restored {
-		e.Tail.DropNote(noteRestored)
+		e.Tail.DropNote(notes.Restored)
 	}
 	return s, s.takePlace()
 }
@@ -144,7 +145,7 @@ func later(kept, noted Succession) Succession {
 func LastAddr(tail *store.Tail, kept Succession, name string) string {
 	var noted Succession
 	var members []wire.Member
-	_ = errors.Join(loadNote(tail, noteSuccession, &noted), loadNote(tail, noteMembers, &members)) // New reports it
+	_ = errors.Join(notes.Load(tail, notes.Succession, &noted), notes.Load(tail, notes.Members, &members)) // New reports it
 	addr := later(kept, noted).Addr
 	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == name }); addr == "" && i >= 0 {
 		return members[i].Addr
@@ -159,7 +160,7 @@ func (s *succession) takePlace() error {
 	case s.claiming:
 		s.own.Generation = wire.Generation{Restored: s.beyond(max(latest.Generation.Restored, before.Generation.Restored))}
 		s.succeed(latest.Addr)
-		s.Tail.DropNote(noteClaiming)
+		s.Tail.DropNote(notes.Claiming)
 	case s.replaced():
 	case before.Addr != "" && before.Addr != s.Self.Addr:
 		s.own.Generation.Moved = s.beyond(before.Generation.Moved)
@@ -204,7 +205,7 @@ func (s *succession) kept() Succession {
 	return kept
 }
 
-func (s *succession) note() { saveNote(s.Tail, noteSuccession, s.kept()) }
+func (s *succession) note() { notes.Save(s.Tail, notes.Succession, s.kept()) }
 
 // saveFile goes on after a failure, since the data folder has a copy.
 func (s *succession) saveFile(lane Lane) {
@@ -285,7 +286,7 @@ func (r *Replica) concludeSuccession() {
 	switch {
 	case !s.claiming || s.hasOutbid || r.voter == nil:
 	case s.replaced() && s.outbids == 0:
-		saveNote(r.Tail, noteClaiming, true)
+		notes.Save(r.Tail, notes.Claiming, true)
 		s.outbids = r.Tail.SyncPoint()
 		r.db.flush.tail.want(s.outbids)
 	case s.replaced():

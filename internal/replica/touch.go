@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 )
 
@@ -41,7 +42,7 @@ func (t *lastTouch) watch(e *env, router *topology.Router, space Space, closely 
 	due := age > 0 && (lost || age >= touchNotedEvery || closely && age >= touchNotedClosely)
 	if due && space != Full { // a failed sync would stop the replica
 		t.noted = t.at
-		saveNote(e.Tail, noteTouch, t.at)
+		notes.Save(e.Tail, notes.Touch, t.at)
 	}
 }
 

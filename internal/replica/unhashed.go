@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (v *voter) seekHashes(fresh bayou.Block) {
 	for _, l := range v.links.voters {
 		l.askedForHashes = ""
 	}
-	saveNote(v.Tail, noteUnhashed, v.unhashed)
+	notes.Save(v.Tail, notes.Unhashed, v.unhashed)
 	v.db.flush.tail.want(v.Tail.SyncPoint())
 }
 
