@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -30,7 +31,7 @@ func (sh *shell) checkDisk() {
 	sh.mu.do(func() {
 		lost = replica.Reporter{Replica: sh.replica}.LostWrite()
 		sh.stepLocked(replica.ShellTroubles(sh.troubles()))
-		if sh.stepLocked(space); sh.folder.LacksRoom() {
+		if sh.stepLocked(replica.SpaceLeft(space)); sh.folder.LacksRoom() {
 			sh.saved.send() // so that writes stop waiting for their sync
 		}
 	})
@@ -38,14 +39,14 @@ func (sh *shell) checkDisk() {
 }
 
 // space keeps the last of the disk for this replica's own writes, and the very last for the store's housekeeping.
-func (sh *shell) space() replica.Space {
+func (sh *shell) space() flush.Space {
 	switch free, err := store.FreeBytes(sh.cfg.Dir); {
 	case sh.folder.LacksRoom(), err == nil && free < sh.cfg.Reserve/8:
-		return replica.Full
+		return flush.Full
 	case err == nil && free < sh.cfg.Reserve:
-		return replica.Low
+		return flush.Low
 	}
-	return replica.Plenty // a disk that doesn't tell its free space still shows when it has none
+	return flush.Plenty // a disk that doesn't tell its free space still shows when it has none
 }
 
 // loadMark returns the folder's mark, less a write that a salvage has found to be lost: a camp that is cut

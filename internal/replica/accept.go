@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -50,7 +51,7 @@ func (w *accepted) offered() bool { return w.answer.ID != "" }
 // accept adds a call's writes to the log in order, all or none, and to the session. A retry of a write that is
 // committed, or was accepted here, adds nothing to the log unless it has a new answer to record.
 func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
-	if sv.db.space == Full {
+	if sv.disk.Space() == flush.Full {
 		return nil, ErrDiskFull
 	}
 	s := c.Session
@@ -180,10 +181,10 @@ func (out *copier) finish() (last bayou.Name, added bool) {
 func (sv *Service) flushFor(a *acceptance) {
 	// Even a retry waits for the disk: the copy that it found may not be there yet.
 	a.tail = sv.Tail.SyncPoint()
-	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
+	if !sv.isVoter() && !sv.disk.Flowing(sv.Now(), sv.db.committedAt) && sv.showsUnsaved() {
 		a.history = sv.History.SyncPoint() // so that a restart with no link gives the same results
 	}
-	sv.db.flush.want(a.SyncPoint)
+	sv.wantSync(a.SyncPoint)
 }
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.

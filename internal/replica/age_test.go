@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/replica/flush"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -69,7 +70,7 @@ func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
 	g := newLaptop(t)
 	l := g.hear(server, wire.Status{Hops: 2, Primary: "office"})
 	g.pass(time.Second, nil)
-	g.step(Full)
+	g.step(SpaceLeft(flush.Full))
 	before := g.Tail.SyncPoint()
 	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.peer.Status()) }); g.Tail.SyncPoint() != before {
 		t.Error("it goes on writing")

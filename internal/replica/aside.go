@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/replica/flush"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -108,7 +109,7 @@ func (r *Replica) termsAside(l *Link) antientropy.Terms {
 	}
 	return antientropy.Terms{
 		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true,
-		Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty, Ready: l.wasCurrent && r.handsOver(l), Primary: primary},
+		Status: wire.Status{Hops: topology.NoRoute, Full: r.disk.Space() != flush.Plenty, Ready: l.wasCurrent && r.handsOver(l), Primary: primary},
 		Writes: r.succession.replaced() && r.handsOver(l) && !l.peer.Status().Full && !r.db.holdsStranded && r.resender.mayHandOver(l),
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -62,7 +63,7 @@ func (a *archivist) noteBackedUp(s state.Season) {
 	if s == a.awaitsBackup() && s.Commit != 0 {
 		a.backedUp = s
 		notes.Save(a.Tail, notes.BackedUp, s)
-		a.db.flush.tail.want(a.Tail.SyncPoint())
+		a.disk.Tail.Sync()
 	}
 }
 
@@ -74,7 +75,7 @@ func (e *env) lacksBase(t *state.Tables) bool {
 
 // conclude starts the work that an archive calls for.
 func (a *archivist) conclude() {
-	if at := a.db.archived; at != nil && a.db.space == Plenty {
+	if at := a.db.archived; at != nil && a.disk.Space() == flush.Plenty {
 		a.db.archived = nil
 		level := a.db.rules.Level(at.Tables)
 		a.out.start(Job{Lane: SavingCheckpoint, Run: func(emit func(Input) bool) error { return a.makeBase(at, level, emit) }})
@@ -88,9 +89,9 @@ func (a *archivist) conclude() {
 	if a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit {
 		if a.saveUpTo == nil { // it is fixed now, since a busy replica always has newer writes
 			a.saveUpTo = new(a.Tail.SyncPoint())
-			a.db.flush.tail.want(*a.saveUpTo)
+			a.disk.Tail.Want(*a.saveUpTo)
 		}
-		a.out.StartAgain = a.out.StartAgain || a.db.flush.tail.saved >= *a.saveUpTo
+		a.out.StartAgain = a.out.StartAgain || a.disk.Tail.Has(*a.saveUpTo)
 	}
 }
 
@@ -163,7 +164,7 @@ func (a *archivist) keep(p wire.Part) bool {
 	if !a.History.Bases().Add(p) {
 		return false
 	}
-	a.db.flush.history.want(a.History.SyncPoint())
+	a.disk.History.Sync()
 	return true
 }
 
@@ -211,7 +212,7 @@ func (a *archivist) leavesBehind(l *Link) bool {
 // its views agree only if all start from the same base, so the first neighbour that has one gives it.
 func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.BaseWish {
 	gives := func(l *Link) bool {
-		fit := l.peer == source || source == nil && !l.peer.Far() && a.db.space == Plenty
+		fit := l.peer == source || source == nil && !l.peer.Far() && a.disk.Space() == flush.Plenty
 		return fit && l.session.Offered() != l.disownedBase && l.session.Offered().Commit > a.History.Bases().Newest().Commit
 	}
 	if a.isVoter() || !gives(l) || l != links.find(gives) {

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -172,7 +173,7 @@ func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
 			d.pass.use(writes[len(writes)-1].Name, int(c.db.log.Seen()-seen))
 			d.pass = nil
 		}()
-	} else if _, ok := m.(wire.Commits); ok && !c.db.hasRoomForCommits() {
+	} else if _, ok := m.(wire.Commits); ok && !c.disk.TakesCommits() {
 		return false, nil
 	}
 	if err := c.deliver(d, m); err != nil {
@@ -187,7 +188,7 @@ func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
 }
 
 func (c Courier) deliver(d *Delivery, m wire.Message) error {
-	if c.db.space != Plenty {
+	if c.disk.Space() != flush.Plenty {
 		return errors.New("this replica's disk is nearly full, so it stores only its own writes")
 	}
 	switch m := m.(type) {
@@ -239,7 +240,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 		c.db.mark.seekWrite(c.db.log.Held, true)
 	}
 	point := SyncPoint{tail: c.Tail.SyncPoint(), history: c.History.SyncPoint()}
-	c.db.flush.want(point)
+	c.wantSync(point)
 	return point, nil
 }
 

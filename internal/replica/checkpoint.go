@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 )
 
 // A checkpoint is the state at the end of a segment. It only shortens a start: the history is
@@ -47,7 +48,7 @@ func (db *database) checkpointIfDue() {
 	if !db.isVoter() && db.flood.rushes() {
 		every *= rushPutOff
 	}
-	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || db.inAHurry() || db.lacksBase(db.log.Tables()) {
+	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.disk.Space() != flush.Plenty || db.inAHurry() || db.lacksBase(db.log.Tables()) {
 		return
 	}
 	// Replicas drift apart, so that they are seldom busy with one at the same time.

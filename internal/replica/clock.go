@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 )
 
@@ -39,9 +40,9 @@ func (c *clusterClock) hear(said int64, now time.Duration, cutOff bool) {
 	}
 }
 
-func (c *clusterClock) noteIfDue(e *env, space Space) {
+func (c *clusterClock) noteIfDue(e *env, space flush.Space) {
 	now := c.read(e.Now())
-	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
+	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != flush.Full {
 		c.noted = now.Unix()
 		notes.Save(e.Tail, notes.Clock, c.noted)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -78,7 +79,7 @@ func (c *contacts) report(e *env, db *database, ls *links, router *topology.Rout
 		return
 	}
 	if c.reportedAt = now; e.isVoter() {
-		if c.share(ls, now); db.space != Full {
+		if c.share(ls, now); db.disk.Space() != flush.Full {
 			c.saveIfDue(e, now)
 		}
 	} else if router.Lost() {

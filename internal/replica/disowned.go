@@ -105,7 +105,7 @@ func (db *database) seekDisowned(final []schema.Revoked) {
 // startAgainIfDisowned waits until the revocation is on disk, where the next start will find it.
 func (db *database) startAgainIfDisowned() {
 	if db.holdsDisowned && db.loaded {
-		db.flush.tail.want(db.Tail.SyncPoint())
-		db.out.StartAgain = db.out.StartAgain || db.flush.tail.saved >= db.revokedSaved
+		db.disk.Tail.Sync()
+		db.out.StartAgain = db.out.StartAgain || db.disk.Tail.Has(db.revokedSaved)
 	}
 }

@@ -84,7 +84,7 @@ func (r *Replica) meetOtherLog(peer string, vouchedBy schema.Credential, at bayo
 
 func (r *Replica) saveDispute() {
 	notes.Save(r.Tail, notes.Dispute, r.dispute)
-	r.db.flush.tail.want(r.Tail.SyncPoint())
+	r.disk.Tail.Sync()
 }
 
 // borneOut reports whether the replica's log is that of a primary. No link lasts between two logs, so it is enough to be in touch.

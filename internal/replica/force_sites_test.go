@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -62,10 +63,10 @@ func TestAServerThatIsLowOnDiskDoesNotSpeakForItsCamp(t *testing.T) {
 	n := founded(t, "a voter a\nserver camp ridge\n")
 	m, server := n.hosts[0], n.machine("server")
 	n.run(10 * time.Second)
-	server.db.setSpace(Low)
+	server.db.setSpace(flush.Low)
 	n.restoreInPlace(m)
 	n.mustRefuseForce(m, "ridge: heard only in part")
-	server.db.setSpace(Plenty)
+	server.db.setSpace(flush.Plenty)
 	n.run(10 * time.Second)
 	m.must(n.force(m, ""))
 }

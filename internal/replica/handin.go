@@ -8,6 +8,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -56,7 +57,7 @@ func (r *Replica) payerOf(k auth.Key) schema.KeyID {
 // takesHandIn reports whether a revoked peer's writes are wanted now. They must commit at once, or they would be in others' way in the view.
 func (r *Replica) takesHandIn(k auth.Key) bool {
 	return r.isVoter() && r.db.loaded && r.db.level() >= 4 && r.db.log.Tables().ShutsOut(k.Credential) &&
-		!r.router.Lost() && r.db.space == Plenty && r.handIns[r.payerOf(k)] < r.Now()+handInBurst*handInEvery
+		!r.router.Lost() && r.disk.Space() == flush.Plenty && r.handIns[r.payerOf(k)] < r.Now()+handInBurst*handInEvery
 }
 
 // openHandIn takes a connection from a peer that is barred.

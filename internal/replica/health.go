@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
@@ -34,7 +35,7 @@ func (r Reporter) alarms() []alarm {
 	if err := db.log.Contradicted(); err != nil {
 		contradicted = err.Error() + "; clients may have been given a false final result"
 	}
-	if db.space != Full && db.flush.hangs() {
+	if db.disk.Space() != flush.Full && db.disk.Hangs() {
 		hangs = diskHangs
 	}
 	if db.upgradeNeeded() != "" || db.log.Stopped() != nil {
@@ -61,9 +62,9 @@ func (r *Replica) checkHealth(now time.Duration) {
 			h.troubles |= a.trouble
 		}
 	}
-	if r.db.space == Full {
+	if r.disk.Space() == flush.Full {
 		h.troubles |= wire.DiskFull
-	} else if r.db.space != Plenty {
+	} else if r.disk.Space() != flush.Plenty {
 		h.troubles |= wire.DiskLow
 	}
 	if r.start.oldFolder() != "" {
@@ -72,9 +73,9 @@ func (r *Replica) checkHealth(now time.Duration) {
 }
 
 func (r *Replica) noteBackup() {
-	if r.health.backedUp = r.Wall().Unix(); r.isVoter() && r.db.space != Full {
+	if r.health.backedUp = r.Wall().Unix(); r.isVoter() && r.disk.Space() != flush.Full {
 		notes.Save(r.Tail, notes.BackupAt, r.health.backedUp)
-		r.db.flush.tail.want(r.Tail.SyncPoint())
+		r.disk.Tail.Sync()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -88,11 +89,10 @@ func (k *keeper) load() error {
 
 func (k *keeper) save() {
 	notes.Save(k.Tail, notes.Keeper, k.book)
-	k.savedAt = k.Tail.SyncPoint()
-	k.db.flush.tail.want(k.savedAt)
+	k.savedAt = k.disk.Tail.Sync()
 }
 
-func (k *keeper) isSaved() bool { return k.db.flush.tail.saved >= k.savedAt }
+func (k *keeper) isSaved() bool { return k.disk.Tail.Has(k.savedAt) }
 
 func (k *keeper) isServer() bool { return k.Self.Role == wire.Camp }
 
@@ -155,7 +155,7 @@ func (l *Link) isAmong(keepers []schema.Keeper) bool {
 func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	k.reliance.tick(horizon)
 	switch k.loan = ""; {
-	case k.db.space == Full:
+	case k.disk.Space() == flush.Full:
 		return
 	case oldFolder && k.book.From != 0:
 		k.book.From = 0
@@ -182,7 +182,7 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 // folder has forgotten may have relied on a hold meanwhile. Once it has caught up, it takes that to be so if one is still dormant.
 // That is seldom, since a primary would have put the hold in force. Until then no voter counts its word.
 func (k *keeper) settleUnsure(horizon bayou.CSN) {
-	follows := k.db.space == Plenty && k.db.knowsRules()
+	follows := k.disk.Space() == flush.Plenty && k.db.knowsRules()
 	if k.watchedFrom == 0 || follows && uint64(k.db.head()) < min(k.watchedFrom, k.latest(horizon)) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -85,7 +86,7 @@ func (k *keeper) hearLaptops(names wire.Census) {
 	if k.named = true; slices.Equal(k.book.Laptops, names) {
 		return
 	}
-	if k.book.Laptops = names; k.db.space != Full {
+	if k.book.Laptops = names; k.disk.Space() != flush.Full {
 		k.save()
 	}
 }
@@ -118,7 +119,7 @@ func (k *keeper) hasRetired() bool {
 
 // Retire is for a laptop whose writes have all committed. It borrows no hold again with this key, and tells its peers so.
 func (sv *Service) Retire() {
-	if k := sv.steward.keeper; !k.hasRetired() && k.db.space != Full {
+	if k := sv.steward.keeper; !k.hasRetired() && k.disk.Space() != flush.Full {
 		k.book.RetiredKey = new(k.Credential.ID)
 		k.save()
 	}

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/store/storetest"
 )
@@ -209,7 +210,7 @@ func TestAServerThatIsLowOnDiskAnswers(t *testing.T) {
 	c := newHeldCamp(t, ridge)
 	c.link(false, longDark)
 	c.book("post", true)
-	c.machine("post").step(Low)
+	c.machine("post").step(SpaceLeft(flush.Low))
 	c.link(true, 2*longLight)
 	c.expectAwaited()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 )
 
@@ -156,7 +157,7 @@ func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 }
 
 // tick keeps the known time on disk, and tells the time to the links that are due.
-func (c *momentClock) tick(links []*Link, space Space) {
+func (c *momentClock) tick(links []*Link, space flush.Space) {
 	// Two clocks that agree now outweigh two that once did.
 	if c.isVoter() && c.alone() {
 		if zero := c.read().Add(-c.Now()); c.known.Sub(zero) > agreementMax && c.laptopsAt(zero) != nil {
@@ -173,12 +174,12 @@ func (c *momentClock) tick(links []*Link, space Space) {
 	if sure {
 		boot = c.Boot.ID
 	}
-	if keeps && (moved || reset || boot != c.noted.Boot) && space != Full {
+	if keeps && (moved || reset || boot != c.noted.Boot) && space != flush.Full {
 		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.Boot.Ran).Unix()
 		c.noted.Known, c.noted.Told, c.noted.SlowBy, c.noted.Sets = known.Unix(), told.Unix(), int64(c.slowBy.Seconds()), c.sets
 		notes.Save(c.Tail, notes.Moment, c.noted)
 	}
-	if c.measureAll(); c.errorsChanged && space != Full {
+	if c.measureAll(); c.errorsChanged && space != flush.Full {
 		c.errorsChanged = false
 		maps.DeleteFunc(c.setsThen, func(name string, _ int64) bool { return c.errors[name] == 0 })
 		notes.Save(c.Tail, notes.Errors, c.errors)

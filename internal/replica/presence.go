@@ -2,6 +2,7 @@ package replica
 
 import (
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -21,7 +22,7 @@ type presenceCount struct {
 
 func (r *Replica) sendPresenceIfDue() {
 	b, s := r.router.Beacon(), r.steward
-	if b == nil || b == s.signedBeacon || r.Self.Role == wire.Laptop || s.book.Unsure || !s.hasKeepers() || !s.hasHold() && r.db.space == Plenty {
+	if b == nil || b == s.signedBeacon || r.Self.Role == wire.Laptop || s.book.Unsure || !s.hasKeepers() || !s.hasHold() && r.disk.Space() == flush.Plenty {
 		return
 	}
 	up := r.parentLink()
@@ -62,7 +63,7 @@ func (r *Replica) receivePresence(l *Link, m wire.Presence) {
 		return
 	}
 	signer, err := r.Proofs.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
-	if err == nil && r.db.space == Plenty && signer.Signed(m.Statement(), m.Signature) {
+	if err == nil && r.disk.Space() == flush.Plenty && signer.Signed(m.Statement(), m.Signature) {
 		r.steward.hearFrom(signer.Author.Name, signer.Key, m.Relied)
 	}
 }

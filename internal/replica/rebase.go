@@ -75,7 +75,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 	p.lagging = catchingUp && !view.OwnOnly()
 	ending := p.backlogIsEnding(now)
 	if view.SetLagging(p.lagging || ending); ending && !view.Long() {
-		p.db.flush.history.want(p.History.SyncPoint()) // or the first readers of the new view would wait for all that
+		p.disk.History.Sync() // or the first readers of the new view would wait for all that
 	}
 	if p.out.Moved = view.CatchUp() || p.out.Moved; view.Stale() {
 		var hubAt bayou.CSN

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/session"
@@ -175,14 +176,14 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 	if err := r.members.sealers.CheckReceipts(m); err != nil {
 		return err
 	}
-	room := r.db.space == Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
+	room := r.disk.Space() == flush.Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
 	// As with seals, the site's server may have taken honest ones before it knew of their signer's revocation.
 	disowned := l.key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
 	if !room || disowned || r.mayBeOfLevel1(m.List) || r.db.log.Contradicted() != nil {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {
-		r.db.flush.tail.want(r.Tail.SyncPoint()) // at once, like a commit
+		r.disk.Tail.Sync() // at once, like a commit
 		if l.peer.Far() || l.peer == r.router.Source() {
 			r.router.Fed(fresh.Bytes, r.Now())
 		}

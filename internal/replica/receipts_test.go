@@ -13,6 +13,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/session"
@@ -110,7 +111,7 @@ func TestReceiptsSpreadEveryWayRoundASite(t *testing.T) {
 	g := newLaptop(t)
 	giver, full := g.greeted(neighbour), g.hear(thief, wire.Status{Full: true, Hops: 3})
 	parent, voter := g.hear(server, wire.Status{Hops: 1}), g.hear(wire.Member{Name: "office", Site: "here", Role: wire.Voter}, wire.Status{Hops: 1})
-	g.call(func() { g.db.setSpace(Low) }) // while they were on their way
+	g.call(func() { g.db.setSpace(flush.Low) }) // while they were on their way
 	g.say(giver, signedReceipts(somePrimary, firstReceipt()))
 	expectReceipts(t, g, parent, 1)
 	expectReceipts(t, g, giver, 0)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -67,10 +68,10 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 			goal.Claimed = max(goal.Claimed, has)
 		}
 	}
-	if goal != f.goal && f.db.space != Full {
+	if goal != f.goal && f.disk.Space() != flush.Full {
 		f.goal, f.noted = goal, true
 		notes.Save(f.Tail, notes.Refill, goal)
-		f.db.flush.tail.want(f.Tail.SyncPoint())
+		f.disk.Tail.Sync()
 	}
 }
 

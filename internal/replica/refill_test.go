@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
@@ -101,7 +102,7 @@ func TestBackupAtAMachineThatHasNeverRunIsNotServed(t *testing.T) {
 
 func TestEmptyReplicaThatIsLowOnDiskServesNothing(t *testing.T) {
 	g := newLaptop(t)
-	g.db.setSpace(Low)
+	g.db.setSpace(flush.Low)
 	g.passWithBeacons(5*time.Second, g.reach(server, wire.Status{Commit: 21, Hops: 1, Primary: office.Name, Ready: true}), 21)
 	if err := g.start.check(); err == nil || !strings.Contains(err.Error(), "free some space") {
 		t.Errorf("a read gets %v", err)

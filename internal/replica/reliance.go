@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/state"
 	"emberline/internal/topology"
@@ -71,16 +72,16 @@ func (r *reliance) tick(horizon bayou.CSN) {
 		r.noteLag(head, horizon)
 	}
 	r.kept.Dark = r.dark()
-	r.missed = r.db.space != Plenty || r.missed && slices.ContainsFunc(r.links.open, r.hasMore)
+	r.missed = r.disk.Space() != flush.Plenty || r.missed && slices.ContainsFunc(r.links.open, r.hasMore)
 
 	if head >= r.kept.Owed {
 		r.kept.Owed = 0
 	}
 	onlyGrown := !lost && r.kept.Dark == r.noted.Dark && head < r.noted.Owed && r.noted.Owed < r.kept.Owed
-	if r.kept != r.noted && !onlyGrown && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
+	if r.kept != r.noted && !onlyGrown && r.disk.Space() != flush.Full && (r.hasHold() || r.noted.Dark) {
 		r.noted = r.kept
 		notes.Save(r.Tail, notes.Reliance, r.kept)
-		r.db.flush.tail.want(r.Tail.SyncPoint())
+		r.disk.Tail.Sync()
 	}
 }
 
@@ -106,7 +107,7 @@ func (r *reliance) hasMore(l *Link) bool {
 
 // current reports whether the replica has all that it knows of. Otherwise a slot that looks free may be taken.
 func (r *reliance) current() bool {
-	return r.db.space == Plenty && !r.missed && r.db.head() >= r.kept.Owed && r.db.knowsRules()
+	return r.disk.Space() == flush.Plenty && !r.missed && r.db.head() >= r.kept.Owed && r.db.knowsRules()
 }
 
 func (r *reliance) hasHold() bool {

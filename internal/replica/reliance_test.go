@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -62,12 +63,12 @@ func TestARestartInTheDarkKeepsACampsCovers(t *testing.T) {
 func TestAReplicaThatWasLowOnDiskCoversNothingUntilItHasCaughtUp(t *testing.T) {
 	g := serverWithAHold(t)
 	g.pass(cutOffAfter+time.Second, nil)
-	g.db.space = Low
+	g.disk.SetSpace(flush.Low)
 	g.expectCover(false, "low on disk")
 	missed := honestWrite(8, 1)
 	laptop := g.say(g.hear(neighbour, wire.Status{Hops: topology.NoRoute}), wire.Have{Names: []bayou.Name{missed.Name}})
 	g.pass(time.Second, nil)
-	g.db.space = Plenty
+	g.disk.SetSpace(flush.Plenty)
 	g.pass(time.Second, nil)
 	g.expectCover(false, "with room again, and without a laptop's write")
 	g.say(laptop, wire.Writes{missed})

@@ -16,6 +16,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/store"
@@ -123,7 +124,7 @@ func (g *rig) boot() (err error) {
 	g.cfg.Tail, g.cfg.History = must(store.OpenTail(&g.tailDisk)), must(store.OpenHistory(&g.historyDisk, 10))
 	g.jobs, g.dials = nil, nil
 	if g.Replica, err = New(g.cfg); err == nil {
-		g.step(Plenty)
+		g.step(SpaceLeft(flush.Plenty))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -18,7 +19,7 @@ const steadyAfter = 10 * time.Second
 
 // asks returns what this replica has been asked to answer. One that has no room for commits is told by its parent.
 func (k *keeper) asks() (asks []wire.Asked) {
-	if k.db.space != Plenty {
+	if k.disk.Space() != flush.Plenty {
 		if p := k.router.Parent(); p != nil && p.Status().Asked.Hold != "" {
 			asks = append(asks, p.Status().Asked)
 		}
@@ -49,7 +50,7 @@ func (k *keeper) writes() []booking.Request {
 		k.backAt, k.backlog = k.Now(), owedLog{log, k.Self.Site}.Tips()
 		return nil
 	}
-	if k.db.space == Full || k.book.From == 0 || !k.db.knowsRules() {
+	if k.disk.Space() == flush.Full || k.book.From == 0 || !k.db.knowsRules() {
 		return nil
 	}
 	k.forgetBorrowers(asks)
@@ -81,7 +82,7 @@ func (k *keeper) pruneBacklog() {
 }
 
 // isIn reports whether the backlog has committed. A replica that gets no commits leaves that to the rules.
-func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.db.space != Plenty }
+func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.disk.Space() != flush.Plenty }
 
 // close stops covering, and reports whether it has. A server goes on until the writes from the outage are in,
 // since its link may fail again. What is covered meanwhile makes a second, short backlog.
@@ -176,7 +177,7 @@ func (k *keeper) uncalled(h *state.Hold) []schema.Keeper {
 func (k *keeper) forgetBorrowers(asks []wire.Asked) {
 	open := func(ask wire.Asked) bool { return !k.closing || len(k.uncalled(k.db.log.Tables().Hold(ask.Hold))) > 0 }
 	unjoined := func(h *state.Hold) bool { return h.Site == k.Self.Site && h.InForce && !h.Always && k.entry(h) == nil } // as when the level has just been raised
-	if len(k.book.Borrowers) > 0 && k.loan == "" && k.db.space == Plenty && !k.reliesUnheard() &&
+	if len(k.book.Borrowers) > 0 && k.loan == "" && k.disk.Space() == flush.Plenty && !k.reliesUnheard() &&
 		!slices.ContainsFunc(asks, open) && !slices.ContainsFunc(k.db.log.Tables().Holds(), unjoined) {
 		k.book.Borrowers, k.saved = nil, nil
 		k.save()
@@ -188,7 +189,7 @@ func (k *keeper) forgetBorrowers(asks []wire.Asked) {
 func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 	tables := k.db.log.Tables()
 	r = k.act(booking.Answer, ask.Hold, ask.Version)
-	if k.db.space != Plenty {
+	if k.disk.Space() != flush.Plenty {
 		r.Keeping.Named = k.uncalled(nil)
 		for _, n := range k.backlog {
 			r.Keeping.After = append(r.Keeping.After, schema.Position{Stream: uint64(n.Stream), Seq: n.Seq})
@@ -211,7 +212,7 @@ func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 		return r, false
 	}
 	if ask.Since > k.book.Answered {
-		if k.book.Answered = ask.Since; k.db.space != Plenty {
+		if k.book.Answered = ask.Since; k.disk.Space() != flush.Plenty {
 			k.book.Relied = 0 // it will not see the switch
 		}
 		k.save()
@@ -269,7 +270,7 @@ func (r Reporter) HoldToLeave() string {
 	k := r.steward.keeper
 	behind := k.watchedFrom == 0 || uint64(k.db.head()) < k.watchedFrom
 	for _, h := range k.db.log.Tables().Holds() {
-		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && !h.Always) {
+		if k.hasKeepers() && k.disk.Space() == flush.Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && !h.Always) {
 			return h.ID
 		}
 	}

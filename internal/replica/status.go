@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -86,7 +87,7 @@ func (r Reporter) Status() Status {
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
 		Twins:     db.view.Committed().Twins(),
-		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(),
+		Ready:     r.start.ready, DiskLow: db.disk.Space() != flush.Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(),
 		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
@@ -96,9 +97,9 @@ func (r Reporter) Status() Status {
 	for _, a := range r.alarms() {
 		s.Alarm = cmp.Or(s.Alarm, a.text)
 	}
-	if db.space == Full {
+	if db.disk.Space() == flush.Full {
 		s.Refusing = diskFull
-	} else if db.flush.hangs() {
+	} else if db.disk.Hangs() {
 		s.Refusing = diskHangs
 	}
 	s.Primary, s.PrimaryChanges = r.router.Primary()
@@ -139,11 +140,11 @@ func (r Reporter) stalled() string {
 		return r.surplusAlarm()
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
-	case r.db.space == Full:
+	case r.disk.Space() == flush.Full:
 		return diskFull
-	case r.db.flush.hangs():
+	case r.disk.Hangs():
 		return diskHangs
-	case r.db.space != Plenty:
+	case r.disk.Space() != flush.Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
 		return cmp.Or(r.voter.explain(), r.median.explain(), r.steward.explain(r.voter))

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/wire"
 )
 
 func TestStatusSaysWhenNoWriteIsTaken(t *testing.T) {
 	g := newLaptop(t)
-	for space, want := range map[Space]string{Plenty: "", Low: "", Full: diskFull} {
-		g.step(space)
+	for space, want := range map[flush.Space]string{flush.Plenty: "", flush.Low: "", flush.Full: diskFull} {
+		g.step(SpaceLeft(space))
 		if s := g.report().Status(); s.Refusing != want || want != "" && s.Stalled != want {
 			t.Errorf("with space %d the status is %+v", space, s)
 		}
@@ -21,12 +22,12 @@ func TestStatusSaysWhenNoWriteIsTaken(t *testing.T) {
 
 func TestADiskThatHangsRaisesAnAlarmUntilItAnswers(t *testing.T) {
 	g := newLaptop(t)
-	g.call(func() { g.Tail.SetNote("any", []byte("thing")); g.db.flush.tail.want(g.Tail.SyncPoint()) })
+	g.call(func() { g.Tail.SetNote("any", []byte("thing")); g.disk.Tail.Sync() })
 	g.now += time.Hour
 	if g.step(Tick{}); g.report().Status().Alarm != "" {
 		t.Error("a pause of the machine is blamed on its disk")
 	}
-	for range syncPatience / planEvery {
+	for range flush.Patience / planEvery {
 		g.now += planEvery
 		g.step(Tick{})
 	}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/flush"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -25,8 +26,8 @@ type (
 		Late    time.Duration // how long after it was due the shell's timer fired
 	}
 
-	// Space is how much room is left on the disk.
-	Space uint8
+	// SpaceLeft is how much room there is on the disk.
+	SpaceLeft flush.Space
 
 	// BackedUp says that a backup of this replica has been saved, and has that archive.
 	BackedUp struct{ Season state.Season }
@@ -76,15 +77,9 @@ type (
 	jobResult func(*Replica) error
 )
 
-const (
-	Plenty Space = iota
-	Low          // what is left is kept for this replica's own writes
-	Full
-)
-
 func (Call) input()          {}
 func (Tick) input()          {}
-func (Space) input()         {}
+func (SpaceLeft) input()     {}
 func (BackedUp) input()      {}
 func (ShellTroubles) input() {}
 func (Enrolled) input()      {}

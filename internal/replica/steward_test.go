@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -62,12 +63,12 @@ func TestAPrimaryThatWakesFromAFreezeListensBeforeItPutsAHoldInForce(t *testing.
 // A voter that is low on disk is no way to the primary, so the camp soon relies on its hold.
 func TestACampThatIsHeardButHasNoWayGetsItsHold(t *testing.T) {
 	for name, c := range map[string]struct {
-		space   Space
+		space   flush.Space
 		absence wire.Absence
 		inForce bool
-	}{"it only has a backlog": {Plenty, wire.Behind, false}, "the voter is low on disk": {Low, wire.Behind, true}, "it says that it is cut off": {Plenty, wire.CutOff, true}} {
+	}{"it only has a backlog": {flush.Plenty, wire.Behind, false}, "the voter is low on disk": {flush.Low, wire.Behind, true}, "it says that it is cut off": {flush.Plenty, wire.CutOff, true}} {
 		g := voterThatLostItsCamp(t)
-		g.db.space = c.space
+		g.disk.SetSpace(c.space)
 		l := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
 		g.pass(35*time.Second, func() { g.say(l, wire.Status{Hops: topology.NoRoute, Absence: c.absence}) })
 		// A voter that is low on disk writes nothing, but the primary goes by what it has heard.

@@ -250,7 +250,7 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 		return err
 	}
 	s.note()
-	r.db.flush.tail.want(r.Tail.SyncPoint())
+	r.disk.Tail.Sync()
 	if r.isVoter() {
 		s.changes++
 		s.awaited = s.changes
@@ -280,7 +280,7 @@ func (r *Replica) concludeSuccession() {
 		s.keep(r.voter.group.Record())
 	}
 	if s.saving == s.saved && s.saved < s.changes {
-		r.db.flush.tail.want(r.Tail.SyncPoint())
+		r.disk.Tail.Sync()
 		s.saveFile(SavingTail)
 	}
 	switch {
@@ -288,9 +288,9 @@ func (r *Replica) concludeSuccession() {
 	case s.replaced() && s.outbids == 0:
 		notes.Save(r.Tail, notes.Claiming, true)
 		s.outbids = r.Tail.SyncPoint()
-		r.db.flush.tail.want(s.outbids)
+		r.disk.Tail.Want(s.outbids)
 	case s.replaced():
-		r.out.StartAgain = r.out.StartAgain || r.db.flush.tail.saved >= s.outbids // since it must poll the voters anew
+		r.out.StartAgain = r.out.StartAgain || r.disk.Tail.Has(s.outbids) // since it must poll the voters anew
 	case r.voter.voting() && r.voter.group.Current() && !s.own.Record.Restored:
 		s.claiming = false
 	}

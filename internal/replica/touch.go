@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 )
@@ -23,7 +24,7 @@ type lastTouch struct {
 // are holds a server notes it more closely, so that a short restart doesn't pass for a minute out of touch.
 const touchNotedEvery, touchNotedClosely = time.Minute, 15 * time.Second
 
-func (t *lastTouch) watch(e *env, router *topology.Router, space Space, closely bool) {
+func (t *lastTouch) watch(e *env, router *topology.Router, space flush.Space, closely bool) {
 	now, wall, silence := e.Now(), e.Wall().Unix(), SilenceAtFirst()
 	if wall-t.lookedAt > int64(silence/time.Second) {
 		t.wokeAt = now
@@ -40,7 +41,7 @@ func (t *lastTouch) watch(e *env, router *topology.Router, space Space, closely 
 	}
 	age := (time.Duration(t.at-t.noted) * time.Second).Abs()
 	due := age > 0 && (lost || age >= touchNotedEvery || closely && age >= touchNotedClosely)
-	if due && space != Full { // a failed sync would stop the replica
+	if due && space != flush.Full { // a failed sync would stop the replica
 		t.noted = t.at
 		notes.Save(e.Tail, notes.Touch, t.at)
 	}

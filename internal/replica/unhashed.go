@@ -31,7 +31,7 @@ func (v *voter) seekHashes(fresh bayou.Block) {
 		l.askedForHashes = ""
 	}
 	notes.Save(v.Tail, notes.Unhashed, v.unhashed)
-	v.db.flush.tail.want(v.Tail.SyncPoint())
+	v.disk.Tail.Sync()
 }
 
 func (v *voter) lacksHash(c bayou.CSN) bool { return v.hashAt(c) == lostHash }

@@ -15,6 +15,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/long"
 	"emberline/internal/release"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
@@ -234,7 +235,7 @@ func TestRestoredVoterTakesNoSealsThatAVoterMadeAfterItsRevocation(t *testing.T)
 func TestVoterRestartsBesideOneThatIsLowOnDisk(t *testing.T) {
 	n := founded(t, threeVoters)
 	primary, low, restarted := n.roles()
-	low.step(Low)
+	low.step(SpaceLeft(flush.Low))
 	n.mustCommit(primary, "e41:1")
 	n.crash(restarted)
 	n.start(restarted)
@@ -244,8 +245,8 @@ func TestVoterRestartsBesideOneThatIsLowOnDisk(t *testing.T) {
 func TestStalledVoterNamesThoseThatTakeNoPart(t *testing.T) {
 	n := founded(t, threeVoters)
 	primary, low, old := n.roles()
-	low.step(Low)
-	old.step(Low) // which is all that the others see of a release that has been outgrown
+	low.step(SpaceLeft(flush.Low))
+	old.step(SpaceLeft(flush.Low)) // which is all that the others see of a release that has been outgrown
 	n.run(3 * time.Second)
 	primary.links.toVoter(old.members.asVoter()).build = release.Build{Name: "0.0.7", Level: 1}
 	why := primary.report().Status().Stalled

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/replica/flush"
 	"emberline/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func idleSites(t *testing.T, n int, follow bool) (g *rig, sites []*Link, woken *
 
 func TestAVoterLooksAtItsSitesInTurnAndMissesNone(t *testing.T) {
 	g, sites, woken := idleSites(t, 100, false)
-	if g.step(Low); len(*woken) > 0 { // which every site is to be told
+	if g.step(SpaceLeft(flush.Low)); len(*woken) > 0 { // which every site is to be told
 		t.Errorf("one step has looked at %v sites", *woken)
 	}
 	for range ticksPerRound {

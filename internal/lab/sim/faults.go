@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/wire"
 )
 
@@ -234,10 +234,10 @@ func (w *world) slowDisk(m *machine) bool {
 }
 
 func (w *world) fillDisk(m *machine) bool {
-	m.setSpace(pick(w.chance, replica.Low, replica.Full))
+	m.setSpace(pick(w.chance, flush.Low, flush.Full))
 	w.afterFault(w.spell(), func() {
 		w.trace.printf(m.label, "has room again")
-		m.setSpace(replica.Plenty)
+		m.setSpace(flush.Plenty)
 	})
 	return true
 }

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -26,7 +27,7 @@ type machine struct {
 	mark         markFile           // beside the key too
 	slowUntil    time.Duration
 	slowSync     time.Duration // until then; zero if the disk is erratic
-	space        replica.Space
+	space        flush.Space
 	wallError    time.Duration
 
 	// The checkpoint outlives every fault of the disk, so that it often doesn't fit. Its renaming
@@ -172,7 +173,7 @@ func (m *machine) syncTime() time.Duration {
 	return w.between(w.Sync/10, w.Sync)
 }
 
-func (m *machine) setSpace(s replica.Space) {
+func (m *machine) setSpace(s flush.Space) {
 	m.space = s
 	if p := m.process; p != nil {
 		p.after(0, p.checkSpace)

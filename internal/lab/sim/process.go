@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -29,7 +30,7 @@ type process struct {
 	notary          notary
 	history         *store.History
 	markSyncedUntil time.Duration // the mark is not synced again before then
-	space           replica.Space // as the replica was last told
+	space           flush.Space   // as the replica was last told
 
 	loaded, paused, leaving, stopping, dead bool
 	overdue                                 []func() // what came due during a pause
@@ -171,7 +172,7 @@ func (p *process) endOf(l *replica.Link) *end {
 
 func (p *process) checkSpace() {
 	p.space = p.machine.space
-	p.step(p.space)
+	p.step(replica.SpaceLeft(p.space))
 }
 
 // resume lets what came due during a pause happen, in any order.

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -33,7 +34,7 @@ func (w *world) mend() {
 	}
 	for _, m := range w.machines {
 		m.doom, m.slowUntil = "", min(m.slowUntil, w.now) // a sync that is under way stays slow
-		m.setSpace(replica.Plenty)
+		m.setSpace(flush.Plenty)
 		if m.role == wire.Laptop && m.name != m.label { // a clone gets a certificate of its own
 			m.crash()
 			m.name = m.label

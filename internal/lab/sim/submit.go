@@ -9,6 +9,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/wire"
@@ -97,7 +98,7 @@ func (p *process) refuse(s *submission, err error) {
 	switch {
 	case s.copies != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
-	case errors.Is(err, replica.ErrDiskFull) && p.space == replica.Full:
+	case errors.Is(err, replica.ErrDiskFull) && p.space == flush.Full:
 	case conflicting && !conflict.Foreign && p.world.requests.reused[conflict.ID]:
 	case conflicting && squats(sent{conflict.ID, s.subs[conflict.Index].Body}):
 	case conflicting && conflict.Foreign && p.world.ledger.isForeign(sent{conflict.ID, s.subs[conflict.Index].Body}):
