@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -51,7 +52,7 @@ func (sh *shell) space() flush.Space {
 
 // loadMark returns the folder's mark, less a write that a salvage has found to be lost: a camp that is cut
 // off would wait for that in vain. A voter does wait until it has caught up, and so does a replica that has kept nothing.
-func (sh *shell) loadMark() replica.HighWaterMark {
+func (sh *shell) loadMark() highwater.Mark {
 	mark := sh.mark.load()
 	sh.folder.NoteStored(mark.Write)
 	loss := sh.folder.Tail.Loss()

@@ -20,6 +20,7 @@ import (
 	"emberline/internal/commit/quorum"
 	"emberline/internal/parcel"
 	"emberline/internal/replica"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -68,7 +69,7 @@ func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
 // The real folder may be on a disk that is not mounted.
 func TestRetireVouchesForNoFolderThatIsShortOfItsMark(t *testing.T) {
 	t.Parallel()
-	for _, mark := range []replica.HighWaterMark{{Commit: 7}, {Write: bayou.Name{Stream: 1, Seq: 3}}} {
+	for _, mark := range []highwater.Mark{{Commit: 7}, {Write: bayou.Name{Stream: 1, Seq: 3}}} {
 		cfg := newHome(t, trust.Laptop)
 		mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, MarkFile), newMarkFile(cfg).encode(mark), 0o600))
 		for range 2 { // the first try must not move the mark
@@ -97,7 +98,7 @@ func TestRetireBlamesADiskThatIsLow(t *testing.T) {
 
 func TestAMarkFromBeforeFolderFormatSevenStillCounts(t *testing.T) {
 	cfg := newHome(t, trust.Voter)
-	want := replica.HighWaterMark{Commit: 7, Write: bayou.Name{Stream: 1, Seq: 3}}
+	want := highwater.Mark{Commit: 7, Write: bayou.Name{Stream: 1, Seq: 3}}
 	old, _ := binary.Append(nil, binary.BigEndian, [...]uint64{7, 1, 3})
 	old = binary.BigEndian.AppendUint32(old, crc32.ChecksumIEEE(append([]byte(cfg.Identity.Cluster), old...)))
 	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, MarkFile), old, 0o600))

@@ -16,10 +16,10 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/disk"
-	"emberline/internal/replica"
+	"emberline/internal/replica/highwater"
 )
 
-// MarkFile lies beside a replica's key, and holds its replica.HighWaterMark. An operator deletes
+// MarkFile lies beside a replica's key, and holds its highwater.Mark. An operator deletes
 // it to have an old data folder served as it is.
 const MarkFile = "mark"
 
@@ -34,7 +34,7 @@ type markFile struct {
 	cluster string
 	log     *slog.Logger
 
-	latest           atomic.Pointer[replica.HighWaterMark]
+	latest           atomic.Pointer[highwater.Mark]
 	changed, written signal
 
 	file    atomic.Pointer[os.File] // nil until it has been written
@@ -49,7 +49,7 @@ func newMarkFile(cfg Config) *markFile {
 	return f
 }
 
-func (f *markFile) encode(m replica.HighWaterMark) []byte {
+func (f *markFile) encode(m highwater.Mark) []byte {
 	record, _ := binary.Append(nil, binary.BigEndian, m) // fixed-size numbers always encode
 	return f.sealed(record)
 }
@@ -60,7 +60,7 @@ func (f *markFile) sealed(record []byte) []byte {
 }
 
 // decode also takes a mark from before folder format 7, which ends before the digest.
-func (f *markFile) decode(data []byte) (m replica.HighWaterMark, err error) {
+func (f *markFile) decode(data []byte) (m highwater.Mark, err error) {
 	record := make([]byte, binary.Size(m))
 	for _, size := range []int{len(record), len(record) - len(m.Digest)} {
 		if len(data) >= size && bytes.HasPrefix(data, f.sealed(data[:size])) {
@@ -73,7 +73,7 @@ func (f *markFile) decode(data []byte) (m replica.HighWaterMark, err error) {
 }
 
 // load returns the mark, or a zero one if there is none to be trusted.
-func (f *markFile) load() (m replica.HighWaterMark) {
+func (f *markFile) load() (m highwater.Mark) {
 	data, err := os.ReadFile(f.path)
 	if err == nil {
 		m, err = f.decode(data)
@@ -86,7 +86,7 @@ func (f *markFile) load() (m replica.HighWaterMark) {
 }
 
 // set returns at once, and leaves the writing to keepWritten.
-func (f *markFile) set(m *replica.HighWaterMark) {
+func (f *markFile) set(m *highwater.Mark) {
 	f.latest.Store(m)
 	f.changed.raise()
 }

@@ -237,7 +237,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	c.census.noteServersKey(d.signer)
 	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
 		c.start.refill.caughtUp(false)
-		c.db.mark.seekWrite(c.db.log.Held, true)
+		c.db.mark.SeekWrite(c.db.log.Held, true)
 	}
 	point := SyncPoint{tail: c.Tail.SyncPoint(), history: c.History.SyncPoint()}
 	c.wantSync(point)

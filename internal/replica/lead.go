@@ -71,7 +71,7 @@ func (r *Replica) showLead(l *Link, theirs bayou.CSN) {
 
 // shownAhead returns the last commit that the replica has called final without having the log up to there, or zero.
 func (db *database) shownAhead() bayou.CSN {
-	if last := max(db.log.LastReceipt(), db.mark.mark.Commit); last > db.head() {
+	if last := max(db.log.LastReceipt(), db.mark.Mark().Commit); last > db.head() {
 		return last
 	}
 	return 0

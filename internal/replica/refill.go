@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -41,7 +42,7 @@ func (f *refill) load() error {
 	f.noted = f.Tail.Note(notes.Refill) != nil
 	f.underWay = f.noted
 	err := notes.Load(f.Tail, notes.Refill, &f.goal)
-	if f.Mark == (HighWaterMark{}) && !f.goal.Unmarked {
+	if f.Mark == (highwater.Mark{}) && !f.goal.Unmarked {
 		f.goal = refillGoal{}
 	}
 	return err
@@ -55,7 +56,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 		return
 	}
 	goal := f.goal
-	goal.Unmarked = goal.Unmarked && f.db.mark.mark == HighWaterMark{}
+	goal.Unmarked = goal.Unmarked && f.db.mark.Mark() == highwater.Mark{}
 	for _, l := range open {
 		if b := router.Beacon(); b != nil {
 			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
@@ -21,7 +22,7 @@ func halfRefilled(t *testing.T, from wire.Member) *rig {
 		if g.pass(time.Minute, nil); g.start.ready {
 			t.Fatalf("it serves half of what %s has", from.Name)
 		}
-		g.cfg.Mark = g.db.mark.mark
+		g.cfg.Mark = g.db.mark.Mark()
 		g.switchOn()
 	}
 	return g
@@ -42,7 +43,7 @@ func TestRefillEndsWithoutCommitsThatWereGivenUp(t *testing.T) {
 		"the primary has no more": func(g *rig) {
 			g.passWithBeacons(time.Second, g.reach(office, wire.Status{Commit: g.db.head(), Hops: 1, Primary: office.Name, Ready: true}), g.db.head())
 		},
-		"the mark is deleted": func(g *rig) { g.cfg.Mark = HighWaterMark{}; g.switchOn() },
+		"the mark is deleted": func(g *rig) { g.cfg.Mark = highwater.Mark{}; g.switchOn() },
 	} {
 		g := halfRefilled(t, office)
 		giveUp(g)
@@ -73,7 +74,7 @@ func TestRestoredFolderServesNothingBeforeItHasCaughtUp(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
 	g.pass(2*aloneAfterLaptop, nil)
-	g.cfg.Mark = g.db.mark.mark // a copy that is as old as the backup
+	g.cfg.Mark = g.db.mark.Mark() // a copy that is as old as the backup
 	g.reclaim()
 	for range 2 {
 		if g.switchOn().pass(time.Minute, nil); g.start.ready {
@@ -91,7 +92,7 @@ func TestBackupAtAMachineThatHasNeverRunIsNotServed(t *testing.T) {
 	g.commit(someLog.blocks[0])
 	g.pass(2*aloneAfterLaptop, nil)
 	g.reclaim()
-	g.cfg.Mark = HighWaterMark{}
+	g.cfg.Mark = highwater.Mark{}
 	if g.switchOn().pass(time.Minute, nil); g.start.ready {
 		t.Fatal("it serves the backup")
 	}
@@ -113,7 +114,7 @@ func TestAVotersFileEndsTheSearchForALostWrite(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
 	g.pass(2*aloneAfterLaptop, nil)
-	g.cfg.Mark = g.db.mark.mark
+	g.cfg.Mark = g.db.mark.Mark()
 	g.cfg.Mark.Write = bayou.Name{Stream: 0xabcdef, Seq: 1}
 	if g.switchOn().pass(time.Minute, nil); g.start.ready {
 		t.Fatal("it serves an old folder")

@@ -254,7 +254,7 @@ func TestAProposalThatLeadsToAMarkCountsAsItsCommit(t *testing.T) {
 	n.crash(third)
 	n.run(3 * time.Second)
 	want := primary.db.log.Head()
-	if got := primary.db.mark.mark.Point(); got != want || third.db.head() >= want.Commit {
+	if got := primary.db.mark.Mark().Point(); got != want || third.db.head() >= want.Commit {
 		t.Fatalf("the mark is at %+v of %+v, and the third voter at %d", got, want, third.db.head())
 	}
 	must(second.Tail.Flush())

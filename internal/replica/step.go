@@ -8,6 +8,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -114,9 +115,9 @@ type Output struct {
 	Send     Sending       // the answer to Writable
 	NextTick time.Duration // unless it is zero
 
-	Barred   *auth.Barred   // whom to shut out, if that has changed
-	Disputed *string        // as Reporter.Disputed, if that has changed
-	Mark     *HighWaterMark // to keep outside the data folder, for the next start; nothing waits for that
+	Barred   *auth.Barred    // whom to shut out, if that has changed
+	Disputed *string         // as Reporter.Disputed, if that has changed
+	Mark     *highwater.Mark // to keep outside the data folder, for the next start; nothing waits for that
 
 	// StartAgain asks the shell to stop the replica and make a new one on the same folder, which will forget a season,
 	// or the writes that a stolen voter has signed, or will claim its key anew.

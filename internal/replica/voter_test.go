@@ -87,7 +87,7 @@ func (n *network) forceIfAdvised(m *machine) {
 // putBack restarts a voter on another history, with the mark and the roster that it had.
 func (n *network) putBack(m *machine, history *storetest.Memory) {
 	n.crash(m)
-	m.cfg.Mark, m.cfg.Roster = m.db.mark.mark, m.members.roster
+	m.cfg.Mark, m.cfg.Roster = m.db.mark.Mark(), m.members.roster
 	edits := []store.Edit{{Key: "\x00", End: "\xff"}}
 	for _, p := range must(history.Scan("", "\xff", 1<<30)) {
 		edits = append(edits, store.Edit{Key: p.Key, Value: p.Value})

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/replica"
+	"emberline/internal/replica/highwater"
 )
 
 // A markFile is the mark that a machine keeps beside its key. A power cut takes it back to
@@ -15,7 +15,7 @@ type markFile struct {
 }
 
 type markState struct {
-	replica.HighWaterMark
+	highwater.Mark
 	// hadCommit is the last commit that the machine had synced, by the simulation's own account.
 	hadCommit bayou.CSN
 }
@@ -29,12 +29,12 @@ func (p *process) noteSyncedCommits() {
 	}
 }
 
-func (p *process) keepMark(mark replica.HighWaterMark) {
+func (p *process) keepMark(mark highwater.Mark) {
 	if mark.Commit > p.syncedCommit {
 		p.violate("P5", "marks commit %d, though it has synced only %d", mark.Commit, p.syncedCommit)
 	}
 	f, now := &p.machine.mark, p.world.now
-	f.current.HighWaterMark, f.lostData = mark, false
+	f.current.Mark, f.lostData = mark, false
 	if now >= p.markSyncedUntil {
 		f.synced, p.markSyncedUntil = f.current, now+markSyncEvery
 	}

@@ -1,4 +1,4 @@
-package replica
+package highwater
 
 import (
 	"testing"
@@ -7,15 +7,15 @@ import (
 )
 
 func TestMarkLeavesOutAWriteThatCameDuringTheSync(t *testing.T) {
-	k := newMarkKeeper(HighWaterMark{}, 0, nil)
+	k := NewTracker(Mark{}, 0, nil)
 	first, second := bayou.Name{Stream: 7, Seq: 1}, bayou.Name{Stream: 7, Seq: 2}
-	k.added(first, 1)
-	if m := k.advance(); m != nil {
+	k.Added(first, 1)
+	if m := k.Advance(); m != nil {
 		t.Errorf("the mark moves to %+v before any sync", m)
 	}
-	k.added(second, 2)
-	k.tailSynced(1)
-	if m := k.advance(); m == nil || m.Write != first {
+	k.Added(second, 2)
+	k.TailSynced(1)
+	if m := k.Advance(); m == nil || m.Write != first {
 		t.Errorf("the mark is %+v, want the first write", m)
 	}
 }
@@ -25,18 +25,18 @@ func TestFolderIsOldUntilTheMarkedCommitIsBothSyncedAndShown(t *testing.T) {
 		synced, shown bayou.CSN
 		old           bool
 	}{{9, 10, true}, {10, 9, true}, {10, 10, false}} {
-		k := newMarkKeeper(HighWaterMark{Commit: 10}, 5, nil)
-		k.commitsSynced(c.synced)
-		if k.seekCommits(c.shown); k.old() != c.old || k.advance() != nil {
-			t.Errorf("%+v: old is %v, and the mark is %+v", c, k.old(), k.mark)
+		k := NewTracker(Mark{Commit: 10}, 5, nil)
+		k.CommitsSynced(c.synced)
+		if k.SeekCommits(c.shown); k.Old() != c.old || k.Advance() != nil {
+			t.Errorf("%+v: old is %v, and the mark is %+v", c, k.Old(), k.mark)
 		}
 	}
 }
 
 func TestASyncDuringAStartDoesNotSetTheMarkBack(t *testing.T) {
-	k := newMarkKeeper(HighWaterMark{Commit: 376}, 376, nil)
-	k.commitsSynced(44)
-	if mark := k.advance(); mark != nil {
+	k := NewTracker(Mark{Commit: 376}, 376, nil)
+	k.CommitsSynced(44)
+	if mark := k.Advance(); mark != nil {
 		t.Errorf("the mark went to %+v", *mark)
 	}
 }

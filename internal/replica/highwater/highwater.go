@@ -1,0 +1,155 @@
+// Package highwater tells whether a replica's data folder has been wiped, or replaced by an older copy.
+// The shell keeps a Mark outside that folder, and a Tracker compares the two.
+//
+//  1. The mark follows only what has been synced, so a power cut never makes a folder look old.
+//  2. It stands still while the folder is old, so a restart doesn't make the replica forget that.
+//  3. A missing commit is waited for until a forced election has given it up. A missing tentative write may have
+//     existed nowhere else, so it is waited for only until there is nobody left to ask.
+package highwater
+
+import (
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+// A Mark says how far a replica's data folder has come.
+type Mark struct {
+	Commit bayou.CSN    // the last that was synced, and applied
+	Write  bayou.Name   // the last tentative write that was synced, of any stream; zero if none
+	Digest bayou.Digest // of the log up to Commit; zero if it is not known, as in a mark from before folder format 7
+}
+
+// Point returns the mark's place in the log.
+func (m Mark) Point() bayou.Point { return bayou.Point{Commit: m.Commit, Digest: m.Digest} }
+
+// A Tracker decides whether the data folder is old, and moves the mark on while it is not.
+type Tracker struct {
+	mark   Mark // as the shell was last told
+	folder Mark // what the folder is known to hold
+
+	// What the folder lacks of the mark. Until its commits have been read, lacksWrite may be wrong.
+	lacksCommits, lacksWrite bool
+	lost                     bayou.Name // the marked write, if the search for it was given up
+
+	unsynced []unsyncedWrite // oldest first
+	heads    []bayou.Point   // the ends of the blocks that the mark has yet to pass, oldest first
+}
+
+// An unsyncedWrite is durable once the tail has been flushed up to at.
+type unsyncedWrite struct {
+	name bayou.Name
+	at   store.SyncPoint
+}
+
+// NewTracker compares the mark with the folder's last commit and its tentative writes. The
+// marked write may also be among the commits, which SeekWrite finds out once they are read.
+func NewTracker(mark Mark, last bayou.CSN, saved []*bayou.Write) Tracker {
+	k := Tracker{mark: mark, folder: Mark{Commit: min(last, mark.Commit)}, lacksCommits: last < mark.Commit, lacksWrite: true}
+	if !k.lacksCommits {
+		k.folder.Digest = mark.Digest
+	}
+	covers := func(w *bayou.Write) bool { return w.Stream == mark.Write.Stream && w.Seq >= mark.Write.Seq }
+	if mark.Write.Seq == 0 || slices.ContainsFunc(saved, covers) {
+		k.lacksWrite, k.folder.Write = false, mark.Write
+	}
+	return k
+}
+
+// Loaded is told how far the history could be applied. After a rollback that came too late, that
+// is less than the replica has shown before.
+func (k *Tracker) Loaded(applied bayou.CSN) {
+	k.moveTo(applied)
+	k.lacksCommits = k.lacksCommits || applied < k.mark.Commit
+}
+
+// Committed notes the end of a block.
+func (k *Tracker) Committed(head bayou.Point) { k.heads = append(k.heads, head) }
+
+func (k *Tracker) moveTo(commit bayou.CSN) {
+	if commit != k.folder.Commit {
+		k.folder.Commit, k.folder.Digest = commit, bayou.Digest{}
+	}
+	for ; len(k.heads) > 0 && k.heads[0].Commit <= commit; k.heads = k.heads[1:] {
+		if k.heads[0].Commit == commit {
+			k.folder.Digest = k.heads[0].Digest
+		}
+	}
+}
+
+// Old reports whether the folder lacks something that this replica once had on disk.
+func (k *Tracker) Old() bool { return k.lacksCommits || k.lacksWrite }
+
+// Explain says what an old folder lacks. It is empty for any other.
+func (k *Tracker) Explain() string {
+	const why = "its data folder is empty or an older copy"
+	switch {
+	case k.lacksCommits:
+		return fmt.Sprintf("commits that it once had, up to number %d: %s", k.mark.Commit, why)
+	case k.lacksWrite:
+		return "tentative writes that it once had: " + why
+	}
+	return ""
+}
+
+// SeekCommits ends the wait for the marked commit once readers would see it, and a crash would
+// not take it away again.
+func (k *Tracker) SeekCommits(shown bayou.CSN) {
+	k.lacksCommits = k.lacksCommits && min(shown, k.folder.Commit) < k.mark.Commit
+}
+
+// GiveUpCommits ends the wait for commits that a forced election has gone on without.
+func (k *Tracker) GiveUpCommits() { k.lacksCommits = false }
+
+// SeekWrite ends the wait for the marked write if the log holds it. It also does if the replica has asked around.
+func (k *Tracker) SeekWrite(held func(bayou.Stream) uint64, askedAround bool) {
+	k.lacksWrite = k.lacksWrite && held(k.mark.Write.Stream) < k.mark.Write.Seq
+	if k.lacksWrite && askedAround {
+		k.lacksWrite, k.lost = false, k.mark.Write
+	}
+}
+
+// Added notes the last of some writes that have gone into the tail's buffer.
+func (k *Tracker) Added(name bayou.Name, at store.SyncPoint) {
+	k.unsynced = append(k.unsynced, unsyncedWrite{name, at})
+}
+
+// Dropped notes that the folder is no longer to hold some streams' writes.
+func (k *Tracker) Dropped(upTo bayou.Vector) {
+	if w := k.folder.Write; w.Seq <= upTo[w.Stream] {
+		k.folder.Write = bayou.Name{}
+	}
+}
+
+// TailSynced notes the end of a flush of the tail.
+func (k *Tracker) TailSynced(upTo store.SyncPoint) {
+	for ; len(k.unsynced) > 0 && k.unsynced[0].at <= upTo; k.unsynced = k.unsynced[1:] {
+		k.folder.Write = k.unsynced[0].name
+	}
+}
+
+// CommitsSynced is told less than the folder holds while its history is still being read.
+func (k *Tracker) CommitsSynced(last bayou.CSN) { k.moveTo(max(k.folder.Commit, last)) }
+
+// Advance returns a new mark for the shell to keep, or nil.
+func (k *Tracker) Advance() *Mark {
+	if k.Old() || k.folder == k.mark {
+		return nil
+	}
+	k.mark = k.folder
+	return new(k.mark)
+}
+
+// Mark returns the one that the shell was last given.
+func (k *Tracker) Mark() Mark { return k.mark }
+
+// LacksCommits reports whether the folder still falls short of the marked commit.
+func (k *Tracker) LacksCommits() bool { return k.lacksCommits }
+
+// LacksWrite reports whether the marked write is still sought. It may be wrong until the history has been read.
+func (k *Tracker) LacksWrite() bool { return k.lacksWrite }
+
+// Lost returns the marked write if the search for it has been given up, and otherwise zero.
+func (k *Tracker) Lost() bayou.Name { return k.lost }
