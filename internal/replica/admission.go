@@ -93,17 +93,17 @@ func (r *Replica) sated() bool {
 // paces reports whether a link's writes wait in the scheduler. Another voter's have done so there.
 func (r *Replica) paces(l *Link) bool {
 	if r.isVoter() {
-		return !l.inGroup() && !l.aside
+		return !l.InGroup() && !l.Aside
 	}
-	return l.peer.Far() && l.peer != r.router.Parent() && l.peer != r.router.Source()
+	return l.Peer.Far() && l.Peer != r.router.Parent() && l.Peer != r.router.Source()
 }
 
 func senderOf(l *Link, writes wire.Writes) sender {
 	ordinary := func(w *bayou.Write) bool { return !booking.IsUrgent(w) }
 	if len(writes) <= antientropy.FewWritesMax && len(l.after.Names) == 0 && !slices.ContainsFunc(writes, ordinary) {
-		return sender{"express copies", l.key.Name}
+		return sender{"express copies", l.Key.Name}
 	}
-	return sender{"writes", l.key.Name}
+	return sender{"writes", l.Key.Name}
 }
 
 // queueWrites takes a message whose turn may not have come. Until then the writes are in no log, so their sender
@@ -111,7 +111,7 @@ func senderOf(l *Link, writes wire.Writes) sender {
 func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 	a, from, after := r.admission, senderOf(l, writes), l.after
 	if l.after = (wire.After{}); l.queued == 0 && !r.paces(l) {
-		_, err := r.takeWrites(l.key, l.session, after, writes, l.peer.Far())
+		_, err := r.takeWrites(l.Key, l.Session, after, writes, l.Peer.Far())
 		return err
 	}
 	var items []admit.Item
@@ -125,12 +125,12 @@ func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 		writes := rest[:min(n, len(rest))]
 		rest = rest[len(writes):]
 		take := func() (bayou.Name, int) {
-			if l.queued--; l.fault != nil || l.aside || r.db.revocations.Barred().Replica(l.key) {
+			if l.queued--; l.fault != nil || l.Aside || r.db.revocations.Barred().Replica(l.Key) {
 				return lotOf(nil)
 			}
-			fresh, err := r.takeWrites(l.key, l.session, after, writes, l.peer.Far())
+			fresh, err := r.takeWrites(l.Key, l.Session, after, writes, l.Peer.Far())
 			if l.fault = r.blame(l, err); err != nil && !l.closed {
-				r.Log.Warn("dropping a link for its writes", "peer", l.key.Name, "err", err)
+				r.Log.Warn("dropping a link for its writes", "peer", l.Key.Name, "err", err)
 				r.hangUp(l)
 			} else if !r.isVoter() && !r.stranded() {
 				a.unsent += sizeOf(fresh)
@@ -141,7 +141,7 @@ func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 			if !r.paces(l) {
 				return admit.AtOnce
 			}
-			return r.weightOf(writes[0], int(l.peer.Status().Waiting))
+			return r.weightOf(writes[0], int(l.Peer.Status().Waiting))
 		}
 		items = append(items, admit.Item{Writes: sizeOf(writes), Bytes: itemBytes + antientropy.MemoryOf(writes), Weight: weight, Take: take})
 	}
@@ -177,7 +177,7 @@ func (r *Replica) admitWrites() {
 		take := func() (bayou.Name, int) {
 			fresh, err := next.From.HearWrites(r.db.provable(next.Writes), false)
 			if r.db.keep(fresh); err != nil {
-				r.hangUp(firstLink(r.links.open, func(l *Link) bool { return l.session == next.From }))
+				r.hangUp(firstLink(r.links.open, func(l *Link) bool { return l.Session == next.From }))
 			}
 			return lotOf(fresh)
 		}

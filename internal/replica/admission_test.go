@@ -216,7 +216,7 @@ func TestAVoterStopsReadingACampWhoseQueueIsFull(t *testing.T) {
 	g := stalledPrimary(t)
 	g.admission.Bytes = 4 << 20
 	camps := campsAt(g, 2)
-	for !g.admission.Full(sender{"writes", camps[0].link.Peer()}) {
+	for !g.admission.Full(sender{"writes", camps[0].link.Key.Name}) {
 		camps[0].offer(partWrites)
 	}
 	next := wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "next:1", Body: cancelBody}}

@@ -23,7 +23,7 @@ func TestAgeOutlastsRestartsAndSuspends(t *testing.T) {
 	}
 	keepInTouch := func() *Link {
 		l := g.hear(server, wire.Status{Hops: 2, Primary: "office"})
-		g.pass(5*time.Minute, func() { g.say(l, *l.peer.Status()) })
+		g.pass(5*time.Minute, func() { g.say(l, *l.Peer.Status()) })
 		return l
 	}
 
@@ -72,7 +72,7 @@ func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
 	g.pass(time.Second, nil)
 	g.step(SpaceLeft(flush.Full))
 	before := g.Tail.SyncPoint()
-	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.peer.Status()) }); g.Tail.SyncPoint() != before {
+	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.Peer.Status()) }); g.Tail.SyncPoint() != before {
 		t.Error("it goes on writing")
 	}
 }

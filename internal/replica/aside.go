@@ -26,24 +26,24 @@ func (r *Replica) isShutOut(l *Link) bool {
 	return r.succession.replaced() || r.isOwnKey(l) || r.isReplaced(l)
 }
 
-func (r *Replica) isOwnKey(l *Link) bool { return r.isVoter() && l.key.ID == r.Credential.ID }
+func (r *Replica) isOwnKey(l *Link) bool { return r.isVoter() && l.Key.ID == r.Credential.ID }
 
 func (r *Replica) isReplaced(l *Link) bool {
-	return l.toVoter() && r.succession.outranked(l.key.ID, l.generation)
+	return l.ToVoter() && r.succession.outranked(l.Key.ID, l.generation)
 }
 
 // handsOver reports whether a link joins two voters of which just one has been replaced.
 func (r *Replica) handsOver(l *Link) bool {
-	return r.isVoter() && l.toVoter() && l.peer.Greeted() && r.succession.replaced() != r.isReplaced(l)
+	return r.isVoter() && l.ToVoter() && l.Peer.Greeted() && r.succession.replaced() != r.isReplaced(l)
 }
 
 func (r *Replica) setAside(l *Link) {
-	if l.aside {
+	if l.Aside {
 		return
 	}
 	r.leave(l)
-	l.aside, l.asideAt = true, r.Now()
-	same := slices.DeleteFunc(slices.Clone(r.links.aside), func(o *Link) bool { return o.key.ID != l.key.ID })
+	l.Aside, l.asideAt = true, r.Now()
+	same := slices.DeleteFunc(slices.Clone(r.links.aside), func(o *Link) bool { return o.Key.ID != l.Key.ID })
 	if len(same) >= asideMax {
 		r.hangUp(same[0])
 	}
@@ -58,43 +58,43 @@ func (ls *links) dialedAgain(l *Link) bool {
 // greetAside takes the Hello of a peer that gets no ordinary link.
 func (r *Replica) greetAside(l *Link, hello wire.Hello) {
 	if r.setAside(l); l.dialed == nil {
-		l.session.Send(r.hello(l))
+		l.Session.Send(r.hello(l))
 	}
-	l.kind, l.build, l.wasCurrent = r.kindOf(l, hello), hello.Build, r.voter.fed()
-	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
-	l.session.Send(wire.Config{Sealers: r.members.sealers.Certificates(), Claims: r.succession.claims.All()})
+	l.Kind, l.Build, l.wasCurrent = r.kindOf(l, hello), hello.Build, r.voter.fed()
+	l.Peer.Greet(hello, l.Kind == antientropy.Far, r.Now())
+	l.Session.Send(wire.Config{Sealers: r.members.sealers.Certificates(), Claims: r.succession.claims.All()})
 	if r.succession.replaced() == r.isReplaced(l) && r.isOwnKey(l) && hello.Self.Addr == r.Self.Addr && l.dialed != nil {
 		r.succession.forget(l.dialed.Addr) // it is this machine's own, under another name
 		r.hangUp(l)
 	}
 	if !r.succession.replaced() && r.handsOver(l) {
-		r.Log.Warn("shutting out a machine that has been replaced", "voter", l.key.Name, "addr", hello.Self.Addr)
+		r.Log.Warn("shutting out a machine that has been replaced", "voter", l.Key.Name, "addr", hello.Self.Addr)
 	}
-	if r.succession.replaced() && !l.toVoter() || !r.succession.replaced() && r.handsOver(l) {
+	if r.succession.replaced() && !l.ToVoter() || !r.succession.replaced() && r.handsOver(l) {
 		r.members.tell(l, wire.Config{Members: r.members.dir.All()}) // it may know of no other address that still holds
 	}
-	l.session.Greet(hello)
+	l.Session.Greet(hello)
 }
 
 func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 	switch m := m.(type) {
 	case wire.Status:
-		l.session.HearStatus(m)
+		l.Session.HearStatus(m)
 		r.hearOfOtherPrimary(l, m)
 	case wire.Have:
-		return l.session.HearHave(m)
+		return l.Session.HearHave(m)
 	case wire.Config:
 		if len(m.Members) > 0 && (r.succession.replaced() && r.handsOver(l) || !r.isVoter() && r.isReplaced(l)) {
-			r.members.hearMembers(l.peer.Member, m.Members)
+			r.members.hearMembers(l.Peer.Member, m.Members)
 		}
 		return r.members.learnSealers(m.Sealers, l)
 	case wire.Writes:
 		if !r.succession.replaced() && r.handsOver(l) {
-			return r.receiveWrites(l.key, l.session, m)
+			return r.receiveWrites(l.Key, l.Session, m)
 		}
 	case wire.Commits:
 		if !r.isShutOut(l) && !r.isVoter() { // a seal that continues the log is good whatever its bearer has said
-			return r.receiveCommits(l.key.Role, m.Block)
+			return r.receiveCommits(l.Key.Role, m.Block)
 		}
 	case wire.Evidence:
 		return r.weigh(l, m)
@@ -104,13 +104,13 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 
 func (r *Replica) termsAside(l *Link) antientropy.Terms {
 	var primary string // see hearOfOtherPrimary
-	if l.toVoter() && l.comparison.answered && r.voter.fed() {
+	if l.ToVoter() && l.comparison.answered && r.voter.fed() {
 		primary, _ = r.router.Primary()
 	}
 	return antientropy.Terms{
-		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true,
+		Kind: l.Kind, ToVoter: l.ToVoter(), NoCommits: true,
 		Status: wire.Status{Hops: topology.NoRoute, Full: r.disk.Space() != flush.Plenty, Ready: l.wasCurrent && r.handsOver(l), Primary: primary},
-		Writes: r.succession.replaced() && r.handsOver(l) && !l.peer.Status().Full && !r.db.holdsStranded && r.resender.mayHandOver(l),
+		Writes: r.succession.replaced() && r.handsOver(l) && !l.Peer.Status().Full && !r.db.holdsStranded && r.resender.mayHandOver(l),
 	}
 }
 
@@ -135,7 +135,7 @@ func (r *Replica) tickAside(now time.Duration) {
 func (r *Replica) asideForPolicy() (list []topology.Link) {
 	for _, l := range r.links.aside {
 		if !r.isReplaced(l) && (l.handIn == nil || !l.handIn.taking) {
-			list = append(list, topology.Link{Peer: l.peer.Member, Opened: l.peer.Opened, Known: true, Hops: topology.NoRoute, Full: true})
+			list = append(list, topology.Link{Peer: l.Peer.Member, Opened: l.Peer.Opened, Known: true, Hops: topology.NoRoute, Full: true})
 		}
 	}
 	return list

@@ -173,8 +173,8 @@ func (a *archivist) keep(p wire.Part) bool {
 func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer, links *links) {
 	bases := a.History.Bases()
 	base := bases.Floor()
-	if l.toVoter() { // it takes no base, but may need one as a proof; see salvage.go
-		if !a.isVoter() && l.peer.Greeted() && l.session.Commit() < base.Commit {
+	if l.ToVoter() { // it takes no base, but may need one as a proof; see salvage.go
+		if !a.isVoter() && l.Peer.Greeted() && l.Session.Commit() < base.Commit {
 			t.Base, t.Parts = base, base.Parts
 		}
 		return
@@ -183,9 +183,9 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 		if base = bases.Newest(); !a.db.loaded || a.awaitsBackup().Commit != 0 {
 			return
 		}
-	} else if l.peer.Status().Follow && l.peer != source && l.session.Commit() >= base.Commit {
-		if from := links.find(func(o *Link) bool { return o.peer == source }); from != nil && from.session.Offered().Commit > base.Commit {
-			if coming, parts := bases.Durable(from.session.Offered()); parts > 0 && l.takes(coming) {
+	} else if l.Peer.Status().Follow && l.Peer != source && l.Session.Commit() >= base.Commit {
+		if from := links.find(func(o *Link) bool { return o.Peer == source }); from != nil && from.Session.Offered().Commit > base.Commit {
+			if coming, parts := bases.Durable(from.Session.Offered()); parts > 0 && l.takes(coming) {
 				t.Base, t.Parts, t.Relaying = coming, parts, true
 				return
 			}
@@ -199,26 +199,26 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 // takes reports whether the peer can start from a base. A release that doesn't know the base's level
 // can't, since it must stop at the first effect that it doesn't know, and never skip one.
 func (l *Link) takes(base wire.Base) bool {
-	return l.build.Level >= base.Level
+	return l.Build.Level >= base.Level
 }
 
 // leavesBehind reports whether a peer is too old for the base here, and lacks commits that are gone.
 func (a *archivist) leavesBehind(l *Link) bool {
 	floor := a.History.Bases().Floor()
-	return l.peer.Greeted() && !l.toVoter() && l.session.Commit() < floor.Commit && !l.takes(floor)
+	return l.Peer.Greeted() && !l.ToVoter() && l.Session.Commit() < floor.Commit && !l.takes(floor)
 }
 
 // wishOf returns what to ask on a link. A base comes from the source. A cut-off camp has none, and
 // its views agree only if all start from the same base, so the first neighbour that has one gives it.
 func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.BaseWish {
 	gives := func(l *Link) bool {
-		fit := l.peer == source || source == nil && !l.peer.Far() && a.disk.Space() == flush.Plenty
-		return fit && l.session.Offered() != l.disownedBase && l.session.Offered().Commit > a.History.Bases().Newest().Commit
+		fit := l.Peer == source || source == nil && !l.Peer.Far() && a.disk.Space() == flush.Plenty
+		return fit && l.Session.Offered() != l.disownedBase && l.Session.Offered().Commit > a.History.Bases().Newest().Commit
 	}
 	if a.isVoter() || !gives(l) || l != links.find(gives) {
 		return wire.BaseWish{}
 	}
-	id := l.session.Offered()
+	id := l.Session.Offered()
 	return wire.BaseWish{Base: id, From: a.History.Bases().Held(id)}
 }
 
@@ -230,7 +230,7 @@ func (a *archivist) receive(from *Link, p wire.Part) (fresh bool, err error) {
 	if err := a.members.sealers.CheckPart(p); err != nil {
 		return false, err
 	}
-	if from.key.Role == wire.Laptop && auth.Disowned(p.Sealer, a.db.log.Tables(), a.members.roster) {
+	if from.Key.Role == wire.Laptop && auth.Disowned(p.Sealer, a.db.log.Tables(), a.members.roster) {
 		from.disownedBase = p.BaseID // it may well be from before the revocation, so the laptop is not to blame
 		return false, nil
 	}
@@ -248,7 +248,7 @@ func (a *archivist) matchLog(from *Link, base wire.Base) error {
 	if err != nil || b.Last() != base.Commit || b.Digest == base.Digest {
 		return err
 	}
-	if !from.toVoter() { // only a voter's word shows a fork
+	if !from.ToVoter() { // only a voter's word shows a fork
 		return fmt.Errorf("%w: the base at commit %d is of another history", auth.ErrForged, base.Commit)
 	}
 	return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, base.Commit)

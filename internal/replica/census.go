@@ -119,12 +119,12 @@ func (c *census) saveIfUrgent() bool {
 func (c *census) greet(l *Link) {
 	switch {
 	case !c.isVoter():
-	case l.peer.Lone():
+	case l.Peer.Lone():
 		c.lone.look(l)
-	case c.overlooks(l.peer.Name, l.build.Level):
+	case c.overlooks(l.Peer.Name, l.Build.Level):
 		c.look()
 	}
-	if c.isVoter() && l.toVoter() && !l.aside {
+	if c.isVoter() && l.ToVoter() && !l.Aside {
 		c.lone.welcome(l)
 	}
 }
@@ -150,7 +150,7 @@ func (c *census) take(parent *topology.Peer) {
 	c.prune()
 	c.look()
 	for _, l := range c.links.open {
-		if (l.toVoter() || l.peer == parent && parent.Far() && !c.isVoter()) && l.session.Answered() {
+		if (l.ToVoter() || l.Peer == parent && parent.Far() && !c.isVoter()) && l.Session.Answered() {
 			c.tell(l, now)
 		}
 	}
@@ -162,7 +162,7 @@ func (c *census) take(parent *topology.Peer) {
 func (c *census) tell(l *Link, now time.Duration) {
 	told := &l.census
 	all := told.news != c.news || now-told.at >= censusEveryFar
-	if !all && (now-told.at < censusEveryNear || told.moves == c.moves && !l.inGroup()) {
+	if !all && (now-told.at < censusEveryNear || told.moves == c.moves && !l.InGroup()) {
 		return
 	}
 	told.news, told.moves, told.at = c.news, c.moves, now
@@ -178,7 +178,7 @@ func (c *census) tell(l *Link, now time.Duration) {
 		}
 	}
 	if len(reports) > 0 {
-		l.session.Send(reports)
+		l.Session.Send(reports)
 	}
 }
 
@@ -196,8 +196,8 @@ func abridge(r *wire.Report, site string) {
 func (c *census) look() {
 	linked := map[string]bool{}
 	for _, l := range c.links.open {
-		p := l.peer
-		if !p.Greeted() || c.isVoter() && p.Lone() || !c.isVoter() && (p.Far() || l.toVoter()) && !c.relays(l) {
+		p := l.Peer
+		if !p.Greeted() || c.isVoter() && p.Lone() || !c.isVoter() && (p.Far() || l.ToVoter()) && !c.relays(l) {
 			continue
 		}
 		own := l.report(c.Now())
@@ -205,7 +205,7 @@ func (c *census) look() {
 		c.note(p.Name, own)
 		for _, r := range l.census.linked {
 			r.Ago, linked[r.Name] = own.Ago, true
-			c.note(l.key.Name, r)
+			c.note(l.Key.Name, r)
 		}
 	}
 	for name, e := range c.entries {
@@ -219,21 +219,21 @@ func (c *census) look() {
 
 // report says how a link's peer is.
 func (l *Link) report(now time.Duration) wire.Report {
-	p, s := l.peer, l.peer.Status()
+	p, s := l.Peer, l.Peer.Status()
 	r := wire.Report{
-		Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
-		Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: now - p.HeardAt(), Linked: true, Key: l.key.ID, Issuer: l.key.Issuer,
+		Name: p.Name, Site: p.Site, Role: p.Role, Release: l.Build.Name, Level: l.Build.Level,
+		Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: now - p.HeardAt(), Linked: true, Key: l.Key.ID, Issuer: l.Key.Issuer,
 		Troubles: s.Troubles, BackedUp: s.BackedUp,
 	}
 	if s.Retired {
-		r.Retired = l.key.ID
+		r.Retired = l.Key.ID
 	}
 	return r
 }
 
 // relays reports whether this camp's server is the way to the primary for the peer's camp.
 func (c *census) relays(l *Link) bool {
-	return c.Self.Role == wire.Camp && !l.toVoter() && l.peer.Far() && l.peer.Status().Relayed
+	return c.Self.Role == wire.Camp && !l.ToVoter() && l.Peer.Far() && l.Peer.Status().Relayed
 }
 
 // hear takes a peer's reports. Only a voter's may be about voters. A server's may be about a camp that it relays, but adds
@@ -242,40 +242,40 @@ func (c *census) hear(from *Link, reports wire.Census) {
 	if !c.isVoter() && !c.relays(from) {
 		return
 	}
-	if !from.toVoter() {
+	if !from.ToVoter() {
 		for i := range reports {
 			r := &reports[i]
-			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
-			if from.key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
+			r.Site, r.Release = cmp.Or(r.Site, from.Peer.Site), cmp.Or(r.Release, from.Build.Name)
+			if from.Key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
 				r.Key, r.Issuer = schema.KeyID{}, schema.KeyID{}
 			}
-			if from.key.Role != wire.Camp || r.Site != from.peer.Site { // or he could keep it from waiting for one
+			if from.Key.Role != wire.Camp || r.Site != from.Peer.Site { // or he could keep it from waiting for one
 				r.Retired = schema.KeyID{}
 			}
-			if old, _ := c.last(*r); r.Site != from.peer.Site && old.Level < r.Level {
+			if old, _ := c.last(*r); r.Site != from.Peer.Site && old.Level < r.Level {
 				r.Release, r.Level = old.Release, old.Level
 			}
 		}
 		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
 			old, known := c.last(r)
-			relayed := from.key.Role == wire.Camp && known && old.Site == r.Site
+			relayed := from.Key.Role == wire.Camp && known && old.Site == r.Site
 			if r.Lone() && c.isVoter() {
 				return !relayed || r.Key != old.Key && r.Key != schema.KeyID{} // a false key that is revoked would take it off the list
 			}
-			moved := old.Role == wire.Camp && old.Key != (schema.KeyID{}) && old.Site != r.Site && from.key.Role != wire.Camp // a laptop can claim any site
-			return r.Site != from.peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
+			moved := old.Role == wire.Camp && old.Key != (schema.KeyID{}) && old.Site != r.Site && from.Key.Role != wire.Camp // a laptop can claim any site
+			return r.Site != from.Peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
 	was := from.census.linked
 	from.census.linked = nil
 	for _, r := range reports {
-		if r.Linked && !from.toVoter() {
+		if r.Linked && !from.ToVoter() {
 			from.census.linked = append(from.census.linked, r)
-		} else if e := c.entries[r.Name]; e.Via == from.key.Name && slices.ContainsFunc(was, func(w wire.Report) bool { return w.Name == r.Name }) {
+		} else if e := c.entries[r.Name]; e.Via == from.Key.Name && slices.ContainsFunc(was, func(w wire.Report) bool { return w.Name == r.Name }) {
 			e.Heard = time.Time{} // it was taken to be heard until now, but has gone
 			c.entries[r.Name] = e
 		}
-		c.note(from.key.Name, r)
+		c.note(from.Key.Name, r)
 	}
 }
 

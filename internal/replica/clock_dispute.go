@@ -38,7 +38,7 @@ func (c *medianClock) disputer() (found *Link) {
 	for _, l := range c.links.listed {
 		if _, passedOn := l.clock.heard[agreedName]; passedOn {
 			return nil
-		} else if l.key.Role != wire.Laptop && !agree(l.clock.heard[l.key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
+		} else if l.Key.Role != wire.Laptop && !agree(l.clock.heard[l.Key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
 			found = l
 		}
 	}
@@ -49,8 +49,8 @@ func (c *medianClock) disputer() (found *Link) {
 func (c *medianClock) noteRival() {
 	if l := c.disputer(); l == nil {
 		c.rival = nil
-	} else if zero, heard := l.clock.heard[l.key.Name]; heard {
-		c.rival = &rivalClock{l.key, zero}
+	} else if zero, heard := l.clock.heard[l.Key.Name]; heard {
+		c.rival = &rivalClock{l.Key, zero}
 	}
 }
 
@@ -64,7 +64,7 @@ func (c *medianClock) alone() bool {
 func (c *medianClock) laptopsAt(zero time.Time) (names []string) {
 	for _, l := range c.links.listed {
 		if c.shows(l, zero) {
-			names = append(names, l.key.Name)
+			names = append(names, l.Key.Name)
 		}
 	}
 	return names
@@ -91,7 +91,7 @@ func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, adv
 			continue
 		}
 		if names := c.laptopsAt(l.clock.laptop); len(names) > 1 || agree(l.clock.laptop, c.agreed) {
-			return l.key.Name, l.clock.laptop.Sub(zero), "set this one, or if it is right, set the date, time and zone of " + strings.Join(names, " or ")
+			return l.Key.Name, l.clock.laptop.Sub(zero), "set this one, or if it is right, set the date, time and zone of " + strings.Join(names, " or ")
 		}
 	}
 	return "", 0, ""
@@ -101,7 +101,7 @@ func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, adv
 func (c *medianClock) explain() string {
 	witness, apart, advice := c.witnessAgainst()
 	if l := c.disputer(); l != nil && l.clock.heard != nil {
-		witness, apart, advice = l.key.Name, l.clock.heard[l.key.Name].Sub(c.own()), "set the wrong one"
+		witness, apart, advice = l.Key.Name, l.clock.heard[l.Key.Name].Sub(c.own()), "set the wrong one"
 	}
 	if witness == "" {
 		return ""

@@ -16,16 +16,16 @@ const clockErrorsKept = 256
 
 // neighbourClock returns the clock at the other end of a link, if it is of a kind whose error is kept. Otherwise it returns zero.
 func (c *medianClock) neighbourClock(l *Link) time.Time {
-	if c.isVoter() || l.toVoter() {
+	if c.isVoter() || l.ToVoter() {
 		return l.clock.laptop
 	}
-	return l.clock.heard[l.key.Name]
+	return l.clock.heard[l.Key.Name]
 }
 
 // shows reports whether a neighbour's clock agrees with a time, as it is or with its known error.
 func (c *medianClock) shows(l *Link, zero time.Time) bool {
 	clock := c.neighbourClock(l)
-	return !clock.IsZero() && (agree(clock, zero) || agree(clock.Add(-time.Duration(c.errors[l.key.Name])*time.Second), zero))
+	return !clock.IsZero() && (agree(clock, zero) || agree(clock.Add(-time.Duration(c.errors[l.Key.Name])*time.Second), zero))
 }
 
 // hearSets forgets the error of a clock that has been set since that was noted.
@@ -34,8 +34,8 @@ func (c *medianClock) hearSets(l *Link, clocks wire.Clocks) {
 	if n := len(clocks); n > 0 && clocks[n-1].Name == setsName {
 		l.clock.sets = clocks[n-1].Milli
 	}
-	if _, noted := c.errors[l.key.Name]; noted && l.clock.sets != c.setsThen[l.key.Name] {
-		delete(c.errors, l.key.Name)
+	if _, noted := c.errors[l.Key.Name]; noted && l.clock.sets != c.setsThen[l.Key.Name] {
+		delete(c.errors, l.Key.Name)
 		c.errorsChanged = true
 	}
 }
@@ -53,8 +53,8 @@ func (c *medianClock) mayMeasure() bool {
 func (c *medianClock) measureAll() {
 	checkedAt := time.Duration(-1)
 	for _, l := range c.links.listed {
-		if c.shows(l, c.ownThen) || agree(l.clock.heard[l.key.Name], c.ownThen) || agree(l.clock.vouched, c.ownThen) {
-			checkedAt = max(checkedAt, l.peer.HeardAt())
+		if c.shows(l, c.ownThen) || agree(l.clock.heard[l.Key.Name], c.ownThen) || agree(l.clock.vouched, c.ownThen) {
+			checkedAt = max(checkedAt, l.Peer.HeardAt())
 		}
 	}
 	for _, l := range c.links.listed {
@@ -65,7 +65,7 @@ func (c *medianClock) measureAll() {
 }
 
 func (c *medianClock) measure(l *Link) {
-	clock, name := c.neighbourClock(l), l.key.Name
+	clock, name := c.neighbourClock(l), l.Key.Name
 	_, wasWrong := c.errors[name]
 	switch {
 	case clock.IsZero():
@@ -75,7 +75,7 @@ func (c *medianClock) measure(l *Link) {
 	case !c.shows(l, c.ownThen) && c.mayMeasure():
 		if len(c.errors) >= clockErrorsKept {
 			maps.DeleteFunc(c.errors, func(name string, _ int64) bool {
-				return c.links.find(func(l *Link) bool { return l.key.Name == name }) == nil
+				return c.links.find(func(l *Link) bool { return l.Key.Name == name }) == nil
 			})
 		}
 		if off := clock.Unix() - c.ownThen.Unix(); off != c.errors[name] {

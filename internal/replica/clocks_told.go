@@ -41,15 +41,15 @@ func (c *medianClock) tellAll(links []*Link, agreed time.Time) {
 	}
 	for _, l := range links {
 		every, agreed := clockToldEvery, agreed
-		if c.isVoter() && l.toVoter() {
+		if c.isVoter() && l.ToVoter() {
 			every, agreed = reportEvery, c.agreed
 		}
 		// A far laptop's clock counts for nothing, so it speaks only to be told the time again.
-		if c.Self.Role == wire.Laptop && l.toVoter() && l.peer.Far() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
+		if c.Self.Role == wire.Laptop && l.ToVoter() && l.Peer.Far() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
 			continue
 		}
 		changed := c.ownThen.Sub(l.clock.told).Abs() >= clockJumpMin || agreed.Sub(l.clock.toldAgreed).Abs() > agreementMax/2
-		if l.session.Answered() && (changed || c.lookedAt-l.clock.toldAt >= every) {
+		if l.Session.Answered() && (changed || c.lookedAt-l.clock.toldAt >= every) {
 			c.tell(l, agreed)
 		}
 	}
@@ -57,7 +57,7 @@ func (c *medianClock) tellAll(links []*Link, agreed time.Time) {
 
 // open tells a voter the time ahead of any write, since those may have to wait for it.
 func (c *medianClock) open(l *Link) {
-	if c.Self.Role == wire.Camp && l.toVoter() {
+	if c.Self.Role == wire.Camp && l.ToVoter() {
 		c.tell(l, time.Time{})
 	}
 }
@@ -70,17 +70,17 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 	if !agreed.IsZero() {
 		clocks = append(clocks, wire.Clock{Name: agreedName, Milli: agreed.Add(now).UnixMilli()})
 	}
-	if c.isVoter() && l.toVoter() {
+	if c.isVoter() && l.ToVoter() {
 		for _, server := range c.links.listed {
-			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
-				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
+			if zero, heard := server.clock.heard[server.Key.Name]; heard && !server.ToVoter() && !c.doubts(server) {
+				clocks = append(clocks, wire.Clock{Name: server.Key.Name, Milli: zero.Add(now).UnixMilli()})
 			}
 		}
 	}
 	if !c.isVoter() && c.sets > 0 {
 		clocks = append(clocks, wire.Clock{Name: setsName, Milli: c.sets})
 	}
-	l.session.Send(clocks)
+	l.Session.Send(clocks)
 }
 
 // hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
@@ -92,9 +92,9 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 		defer c.measure(l)
 	}
 	c.hearSets(l, clocks)
-	if c.isVoter() && l.key.Role == wire.Laptop {
+	if c.isVoter() && l.Key.Role == wire.Laptop {
 		l.clock.told = time.Time{}
-		if len(clocks) > 0 && !l.peer.Far() {
+		if len(clocks) > 0 && !l.Peer.Far() {
 			l.clock.laptop, l.clock.heardAt = time.UnixMilli(clocks[0].Milli).Add(-c.Now()), c.Now()
 		}
 		return
@@ -102,29 +102,29 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	now, before := c.lookedAt, l.clock.heard
 	var lateMax time.Duration
 	// A server's first reading leaves with its Hello, and so may be older than its link is at the voter.
-	if now-c.wokeAt < drainMax && (l.peer.Opened < c.wokeAt || c.isVoter()) {
+	if now-c.wokeAt < drainMax && (l.Peer.Opened < c.wokeAt || c.isVoter()) {
 		lateMax = now - c.pausedAt
 	}
-	ownServer := c.Self.Role == wire.Laptop && l.key.Role == wire.Camp && !l.peer.Far() && !l.posing()
+	ownServer := c.Self.Role == wire.Laptop && l.Key.Role == wire.Camp && !l.Peer.Far() && !l.Posing()
 	l.clock.heard, l.clock.heardAt, l.clock.vouched = map[string]time.Time{}, now, time.Time{}
 	for _, clock := range clocks[:min(len(clocks), sitesMax)] {
-		name, zero := cmp.Or(clock.Name, l.key.Name), time.UnixMilli(clock.Milli).Add(-now)
+		name, zero := cmp.Or(clock.Name, l.Key.Name), time.UnixMilli(clock.Milli).Add(-now)
 		if name == agreedName {
 			l.clock.vouched = zero
 		}
-		if clock.Name != "" && !l.toVoter() && !(ownServer && name == agreedName) {
+		if clock.Name != "" && !l.ToVoter() && !(ownServer && name == agreedName) {
 			continue
 		}
 		// As far as a wait in the connection can explain that it is behind, it has not changed.
 		behind := max(cmp.Or(before[name], c.agreed, c.ownThen).Sub(zero), 0)
-		if behind > l.kind.Pace().Silence {
+		if behind > l.Kind.Pace().Silence {
 			behind = min(behind, lateMax)
 		}
 		l.clock.heard[name] = zero.Add(behind)
 	}
 	c.noteRival()
 	// A peer whose clock has leapt can't tell that from a suspend, and so needs the time again.
-	if was, known := before[l.key.Name]; known && !l.toVoter() && l.clock.heard[l.key.Name].Sub(was) >= clockJumpMin/2 {
+	if was, known := before[l.Key.Name]; known && !l.ToVoter() && l.clock.heard[l.Key.Name].Sub(was) >= clockJumpMin/2 {
 		l.clock.told = time.Time{}
 	}
 }

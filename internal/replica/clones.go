@@ -73,8 +73,8 @@ func (c *clones) alarm(now time.Duration) string {
 // watchForClones takes a peer's Hello. The answer to one tells a clone what it is, since its user is the one who can act.
 func (r *Replica) watchForClones(l *Link, stream bayou.Stream, toldCloned bool) {
 	name := r.Self.Name
-	if l.cloned = r.clones.hear(l.key, stream, r.Now()); l.cloned {
-		name = l.key.Name
+	if l.cloned = r.clones.hear(l.Key, stream, r.Now()); l.cloned {
+		name = l.Key.Name
 	}
 	if (l.cloned || toldCloned) && r.clones.note(name, r.Now()) {
 		r.Log.Warn(r.clones.alarm(r.Now()))

@@ -14,16 +14,16 @@ import (
 // This file opens and ends links.
 
 func (r *Replica) open(l *Link) error {
-	if r.db.revocations.Barred().Replica(l.key) {
+	if r.db.revocations.Barred().Replica(l.Key) {
 		return r.openHandIn(l)
 	}
-	r.members.meet(l.key)
-	if !r.db.loaded || r.members.isSelf(l.key) || r.links.refuses(l.key.ID) {
+	r.members.meet(l.Key)
+	if !r.db.loaded || r.members.isSelf(l.Key) || r.links.refuses(l.Key.ID) {
 		return ErrUnwanted
 	}
-	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
-	l.peer.Silence = l.Silence
-	l.session, l.kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
+	l.Peer = topology.NewPeer(wire.Member{Name: l.Key.Name, Role: l.Key.Role}, l.Key.ID, l.dialed, r.Now())
+	l.Peer.Silence = l.Silence
+	l.Session, l.Kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
 	if l.dialed != nil && !r.isOwnKey(l) {
 		r.succession.forget(l.dialed.Addr)
 	}
@@ -36,8 +36,8 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	case r.succession.replaced() || r.isOwnKey(l):
 		r.setAside(l)
-		l.session.Send(r.hello(l))
-	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l) || r.router.Surplus(l.peer, r.Now()):
+		l.Session.Send(r.hello(l))
+	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l) || r.router.Surplus(l.Peer, r.Now()):
 		return ErrUnwanted
 	default:
 		r.sayHello(l)
@@ -48,10 +48,10 @@ func (r *Replica) open(l *Link) error {
 // sayHello makes a link of a connection.
 func (r *Replica) sayHello(l *Link) {
 	r.links.add(l)
-	r.router.Add(l.peer, r.Now())
+	r.router.Add(l.Peer, r.Now())
 	l.lead.agreed = r.db.head()
 	l.comparison.shown = r.db.head()
-	l.session.Send(r.hello(l))
+	l.Session.Send(r.hello(l))
 	r.median.open(l)
 }
 
@@ -67,7 +67,7 @@ func (r *Replica) hello(l *Link) wire.Hello {
 
 func (r *Replica) kindOf(l *Link, hello wire.Hello) antientropy.Kind {
 	switch {
-	case r.voter != nil && l.toVoter():
+	case r.voter != nil && l.ToVoter():
 		return antientropy.Group
 	case hello.Self.Site == r.Self.Site:
 		return antientropy.Near
@@ -77,8 +77,8 @@ func (r *Replica) kindOf(l *Link, hello wire.Hello) antientropy.Kind {
 
 // greet takes the peer's Hello, and tells it what it needs to know before any write or commit.
 func (r *Replica) greet(l *Link, hello wire.Hello) error {
-	if hello.Self.Name != l.key.Name || hello.Self.Role != l.key.Role {
-		return fmt.Errorf("%s %s calls itself %s %s", l.key.Role, l.key.Name, hello.Self.Role, hello.Self.Name)
+	if hello.Self.Name != l.Key.Name || hello.Self.Role != l.Key.Role {
+		return fmt.Errorf("%s %s calls itself %s %s", l.Key.Role, l.Key.Name, hello.Self.Role, hello.Self.Name)
 	}
 	if l.generation = hello.Generation; r.isShutOut(l) {
 		r.greetAside(l, hello)
@@ -87,8 +87,8 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if r.db.compare(hello.Commit, hello.Digest) != nil {
 		r.greetAside(l, hello)
 		r.answerOtherLog(l, hello.Commit)
-		if l.toVoter() { // any other must show a seal
-			r.meetOtherLog(l.key.Name, l.key.Credential, hello.Commit)
+		if l.ToVoter() { // any other must show a seal
+			r.meetOtherLog(l.Key.Name, l.Key.Credential, hello.Commit)
 		}
 		return nil
 	}
@@ -99,7 +99,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		return nil
 	}
 	r.watchForClones(l, hello.Stream, hello.Cloned)
-	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
+	r.members.anchor([]wire.Member{hello.Self}, l.ToVoter())
 	r.members.learn(hello.Self)
 	local := hello.Self.Site == r.Self.Site
 	if l.dialed != nil && l.dialed.Local && !local {
@@ -109,35 +109,35 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if l.dialed == nil {
 		old := r.links.twinOf(l, r.members.roster)
 		// When both dial at once, both keep the connection that the first name dialed.
-		if old != nil && old.dialed != nil && r.Self.Name < l.key.Name {
+		if old != nil && old.dialed != nil && r.Self.Name < l.Key.Name {
 			r.hangUp(l)
 			return nil
 		}
 		r.hangUp(old)
 		r.sayHello(l)
 	}
-	l.kind, l.build = r.kindOf(l, hello), hello.Build
-	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
-	if r.isVoter() && l.peer.Far() && r.links.fileAsSite(l) {
-		r.router.Overlook(l.peer)
+	l.Kind, l.Build = r.kindOf(l, hello), hello.Build
+	l.Peer.Greet(hello, l.Kind == antientropy.Far, r.Now())
+	if r.isVoter() && l.Peer.Far() && r.links.fileAsSite(l) {
+		r.router.Overlook(l.Peer)
 	}
 	if l.distant() {
-		l.peer.SetDistant()
-		r.Log.Info("a peer names this site but is far away, so one of the two may need another --site", "peer", l.key.Name, "round_trip", l.RoundTrip)
+		l.Peer.SetDistant()
+		r.Log.Info("a peer names this site but is far away, so one of the two may need another --site", "peer", l.Key.Name, "round_trip", l.RoundTrip)
 	}
-	if l.posing() {
-		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
+	if l.Posing() {
+		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.Key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
 	}
 	r.members.welcome(l, hello)
-	l.session.Greet(hello)
+	l.Session.Greet(hello)
 	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself
-		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.key.Name, "release", l.build.Name)
+		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.Key.Name, "release", l.Build.Name)
 	}
 	if release.Next {
-		l.session.Send(wire.Optional{}) // for the present release to ignore
+		l.Session.Send(wire.Optional{}) // for the present release to ignore
 	}
-	if l.inGroup() {
-		r.voter.group.LinkUp(l.voter(), r.Now())
+	if l.InGroup() {
+		r.voter.group.LinkUp(l.Voter(), r.Now())
 	}
 	r.voter.linkArbiter(l)
 	r.showLead(l, hello.Commit)
@@ -155,13 +155,13 @@ func (r *Replica) close(l *Link) {
 // leave takes a link away from the parts that use it.
 func (r *Replica) leave(l *Link) {
 	r.links.remove(l)
-	r.router.Remove(l.peer)
+	r.router.Remove(l.Peer)
 	r.voter.unlinkArbiter(l)
-	if l.kind == antientropy.Near { // a far sender's next link may lead to another voter, and go on with its promises
-		r.intake.Release(l.key.ID)
+	if l.Kind == antientropy.Near { // a far sender's next link may lead to another voter, and go on with its promises
+		r.intake.Release(l.Key.ID)
 	}
-	if l.inGroup() {
-		r.voter.group.LinkDown(l.voter(), r.Now())
+	if l.InGroup() {
+		r.voter.group.LinkDown(l.Voter(), r.Now())
 	}
 }
 
@@ -176,8 +176,8 @@ func (r *Replica) hangUp(l *Link) {
 // dropBarred ends the links to replicas that have been revoked.
 func (r *Replica) dropBarred() {
 	for _, l := range slices.Concat(r.links.open, r.links.arriving, r.links.aside) {
-		if r.db.revocations.Barred().Replica(l.key) && l.handIn == nil {
-			r.Log.Warn("dropping a link to a revoked replica", "peer", l.key.Name, "key", l.key.ID)
+		if r.db.revocations.Barred().Replica(l.Key) && l.handIn == nil {
+			r.Log.Warn("dropping a link to a revoked replica", "peer", l.Key.Name, "key", l.Key.ID)
 			r.hangUp(l)
 		}
 	}
@@ -195,8 +195,8 @@ func (r *Replica) followPlan(plan topology.Plan) {
 		r.hangUp(r.links.named(name, r.members.roster))
 	}
 	for _, l := range slices.Clone(r.links.voters) {
-		heardOut := l.session.Answered() || r.Now()-l.peer.Opened >= hearOutMax
-		inUse := l.peer == r.router.Parent() || l.peer == r.router.Source()
+		heardOut := l.Session.Answered() || r.Now()-l.Peer.Opened >= hearOutMax
+		inUse := l.Peer == r.router.Parent() || l.Peer == r.router.Source()
 		if l.dialed != nil && heardOut && l.supersededIn(r.members.roster) && !r.router.Lost() && !inUse {
 			r.hangUp(l)
 		}

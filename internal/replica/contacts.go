@@ -96,8 +96,8 @@ func (c *contacts) confirmArrivals(log *bayou.Log, ls *links) {
 	c.confirmed = log.Seen()
 	have := wire.Have{Names: antientropy.Tips(log)}
 	for _, l := range ls.greeted() {
-		if !l.peer.Far() {
-			l.session.Send(have)
+		if !l.Peer.Far() {
+			l.Session.Send(have)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (c *contacts) confirmArrivals(log *bayou.Log, ls *links) {
 // share tells the other voters which sites this one has heard from.
 func (c *contacts) share(ls *links, now time.Duration) {
 	for _, l := range ls.open { // a site may have only laptops, whose links are unlisted
-		if p := l.peer; !p.Lone() && l.session.Answered() {
+		if p := l.Peer; !p.Lone() && l.Session.Answered() {
 			c.note(p.Site, contact{at: p.HeardAt(), commit: p.Status().Commit, waiting: p.Status().Waiting, own: true})
 		}
 	}
@@ -116,8 +116,8 @@ func (c *contacts) share(ls *links, now time.Duration) {
 		}
 	}
 	for _, l := range ls.voters {
-		if l.inGroup() && len(sites) > 0 {
-			l.session.Send(sites)
+		if l.InGroup() && len(sites) > 0 {
+			l.Session.Send(sites)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (v *voter) neededBecause() string {
 		case other == v.members.asVoter():
 		case l == nil:
 			return other.Name + " is out of reach"
-		case !isWhole(l.peer.Status(), v.db.head()):
+		case !isWhole(l.Peer.Status(), v.db.head()):
 			return other.Name + " has yet to catch up and follow the primary, or is damaged too"
 		}
 	}
@@ -85,10 +85,10 @@ func (v *voter) admitDamage(l *Link, s *wire.Status) (withhold bool) {
 	if v == nil || v.damage.cause == nil {
 		return false
 	}
-	if l.inGroup() && v.Self.Name < l.key.Name {
+	if l.InGroup() && v.Self.Name < l.Key.Name {
 		s.Ready = false // so that of two damaged voters the first goes first
 	}
-	if at := l.session.Commit(); at < v.damage.upTo {
+	if at := l.Session.Commit(); at < v.damage.upTo {
 		s.Commit, s.Horizon = at, max(s.Horizon, s.Commit) // it then turns to a peer that has more
 		return true
 	}
@@ -102,7 +102,7 @@ func (v *voter) deniedByDamage() bool {
 	}
 	leader, _ := v.members.roster.Named(v.group.Leader())
 	l, head := v.links.toVoter(leader), v.db.head()
-	return l != nil && l.peer.Status().Horizon > head && v.links.findVoter(func(o *Link) bool { return o.peer.Status().Commit > head }) == nil
+	return l != nil && l.Peer.Status().Horizon > head && v.links.findVoter(func(o *Link) bool { return o.Peer.Status().Commit > head }) == nil
 }
 
 // damageAlarm is empty unless there is damage.

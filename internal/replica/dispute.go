@@ -96,8 +96,8 @@ func (r *Replica) borneOut() bool {
 // PrimaryHas reports whether a primary in reach has this replica's log up to some commit, by its signature or on its own link.
 func (r Reporter) PrimaryHas(c bayou.CSN) bool {
 	b := r.router.Beacon()
-	direct := r.links.findVoter(func(l *Link) bool { return l.hasPrimary() && l.peer.Hops() == 0 })
-	return (b != nil && b.Commit >= c || direct != nil && direct.peer.Status().Commit >= c) && r.borneOut() && r.Disputed() == ""
+	direct := r.links.findVoter(func(l *Link) bool { return l.hasPrimary() && l.Peer.Hops() == 0 })
+	return (b != nil && b.Commit >= c || direct != nil && direct.Peer.Status().Commit >= c) && r.borneOut() && r.Disputed() == ""
 }
 
 // doubtsOwnLog reports whether the replica may have the log that is to be given up. It is not enough that a voter has met
@@ -108,7 +108,7 @@ func (r *Replica) doubtsOwnLog() bool {
 
 // hearOfOtherPrimary takes a Status on a link that is set aside.
 func (r *Replica) hearOfOtherPrimary(l *Link, s wire.Status) {
-	if d := &r.dispute; s.Primary != "" && r.isVoter() && l.toVoter() && l.comparison.answered && d.With != "" && !d.Led {
+	if d := &r.dispute; s.Primary != "" && r.isVoter() && l.ToVoter() && l.comparison.answered && d.With != "" && !d.Led {
 		d.Led = true
 		r.saveDispute()
 	}
@@ -116,19 +116,19 @@ func (r *Replica) hearOfOtherPrimary(l *Link, s wire.Status) {
 
 // wouldMislead reports whether a peer at some commit would get the disputed ones from here. A voter decides for itself what it fetches from a camp.
 func (r *Replica) wouldMislead(l *Link, at bayou.CSN) bool {
-	return (!l.toVoter() || r.isVoter()) && at < min(r.dispute.Commit, r.db.head()) && r.doubtsOwnLog()
+	return (!l.ToVoter() || r.isVoter()) && at < min(r.dispute.Commit, r.db.head()) && r.doubtsOwnLog()
 }
 
 // relayProof shows a peer the other log. A replica that is in touch tells only its site, and only what it has met itself,
 // or the proof could go round the fleet long after that log is gone.
 func (r *Replica) relayProof(l *Link) {
 	d, c := &r.dispute, &l.comparison
-	if d.Proof == nil || c.relayed > d.meetings || r.isVoter() || l.toVoter() {
+	if d.Proof == nil || c.relayed > d.meetings || r.isVoter() || l.ToVoter() {
 		return
 	}
-	if r.doubtsOwnLog() && (c.relayed == 0 || !l.peer.Far()) || d.meetings > 0 && !l.peer.Far() {
+	if r.doubtsOwnLog() && (c.relayed == 0 || !l.Peer.Far()) || d.meetings > 0 && !l.Peer.Far() {
 		c.relayed = d.meetings + 1
-		l.session.Send(wire.Evidence{Before: d.Proof.Before, Block: d.Proof.Block, Relayed: true})
+		l.Session.Send(wire.Evidence{Before: d.Proof.Before, Block: d.Proof.Block, Relayed: true})
 	}
 }
 
@@ -148,14 +148,14 @@ func (r *Replica) tickDispute(links []*Link, now time.Duration) {
 		links = r.links.greeted()
 	}
 	for _, l := range links {
-		if l.closed || !l.peer.Greeted() {
+		if l.closed || !l.Peer.Greeted() {
 			continue
 		} else if r.dispute.With == "" {
 			l.comparison.relayed = 0
 		}
 		r.watchAhead(l, now)
 		r.relayProof(l)
-		if r.wouldMislead(l, l.session.Commit()) {
+		if r.wouldMislead(l, l.Session.Commit()) {
 			r.setAside(l)
 		}
 	}
@@ -172,9 +172,9 @@ func (r *Replica) heedContradiction() {
 // watchAhead shows each new head to a follower that is ahead. It is sent no block, so nothing else would
 // tell it that its commit numbers have been given out again.
 func (r *Replica) watchAhead(l *Link, now time.Duration) {
-	c, status, head := &l.comparison, l.peer.Status(), r.db.head()
-	follows := status.Follow || r.isVoter() && !l.toVoter()
-	c.wasAhead = c.wasAhead || follows && status.Commit > head && l.peer != r.router.Source()
+	c, status, head := &l.comparison, l.Peer.Status(), r.db.head()
+	follows := status.Follow || r.isVoter() && !l.ToVoter()
+	c.wasAhead = c.wasAhead || follows && status.Commit > head && l.Peer != r.router.Source()
 	if c.wasAhead && c.shown < head && now-c.shownAt >= 2*evidenceGap {
 		c.wasAhead = status.Commit > head
 		r.showLog(l, min(head, status.Commit))
@@ -189,7 +189,7 @@ func (r *Replica) showLog(l *Link, at bayou.CSN) {
 	}
 	before, known := r.db.digestAt(at - 1)
 	if b, err := r.History.Read(at); known && err == nil {
-		l.session.Send(wire.Evidence{Before: before, Block: wire.PackBlock(b.From(at))})
+		l.Session.Send(wire.Evidence{Before: before, Block: wire.PackBlock(b.From(at))})
 	}
 }
 
@@ -218,7 +218,7 @@ func (r *Replica) weigh(l *Link, m wire.Evidence) error {
 		}
 		return nil
 	}
-	holder := l.key.Name
+	holder := l.Key.Name
 	if m.Relayed {
 		holder = cmp.Or(r.dispute.With, "a replica that "+holder+" has met")
 	}

@@ -189,8 +189,8 @@ func TestVoterGivesNoDisputedLogOnceTheOtherHasAPrimary(t *testing.T) {
 		g.opened(other, wire.Status{Hops: topology.NoRoute, Primary: primary})
 		g.work()
 		g.restart()
-		if l := g.opened(wire.Hello{Self: voter("emptied")}); l.aside != (primary != "") {
-			t.Errorf("the other log has the primary %q, and the emptied voter is set aside: %t", primary, l.aside)
+		if l := g.opened(wire.Hello{Self: voter("emptied")}); l.Aside != (primary != "") {
+			t.Errorf("the other log has the primary %q, and the emptied voter is set aside: %t", primary, l.Aside)
 		}
 	}
 }

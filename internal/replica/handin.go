@@ -62,11 +62,11 @@ func (r *Replica) takesHandIn(k auth.Key) bool {
 
 // openHandIn takes a connection from a peer that is barred.
 func (r *Replica) openHandIn(l *Link) error {
-	if l.dialed != nil || !r.takesHandIn(l.key) || len(r.links.aside) >= handInLinksMax {
+	if l.dialed != nil || !r.takesHandIn(l.Key) || len(r.links.aside) >= handInLinksMax {
 		return ErrRevoked
 	}
-	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, nil, r.Now())
-	l.session, l.kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
+	l.Peer = topology.NewPeer(wire.Member{Name: l.Key.Name, Role: l.Key.Role}, l.Key.ID, nil, r.Now())
+	l.Session, l.Kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
 	l.handIn = &handIn{taking: true, queue: []wire.Message{wire.Revoked{}}}
 	r.setAside(l)
 	return nil
@@ -74,7 +74,7 @@ func (r *Replica) openHandIn(l *Link) error {
 
 // beginHandIn takes a peer's word that this replica is revoked.
 func (r *Replica) beginHandIn(l *Link) error {
-	if !l.toVoter() || l.dialed == nil || l.peer.Greeted() || r.db.log.Uncommitted() == 0 {
+	if !l.ToVoter() || l.dialed == nil || l.Peer.Greeted() || r.db.log.Uncommitted() == 0 {
 		return errTurnedAway
 	}
 	l.handIn = new(handIn)
@@ -85,8 +85,8 @@ func (r *Replica) beginHandIn(l *Link) error {
 func (r *Replica) receiveHandIn(l *Link, m wire.Message) error {
 	h := l.handIn
 	if have, ok := m.(wire.Have); ok && !h.taking {
-		err := l.session.HearHave(have)
-		if next := l.session.Offer(r.db.acceptedHere); len(next) > 0 {
+		err := l.Session.HearHave(have)
+		if next := l.Session.Offer(r.db.acceptedHere); len(next) > 0 {
 			h.queue, l.asideAt = append(h.queue, next), r.Now()
 		}
 		return err
@@ -112,19 +112,19 @@ func (r *Replica) receiveHandIn(l *Link, m wire.Message) error {
 }
 
 func (r *Replica) takeHandedIn(l *Link, writes wire.Writes) error {
-	if !r.takesHandIn(l.key) {
+	if !r.takesHandIn(l.Key) {
 		return ErrRevoked
 	}
 	if r.handIns == nil {
 		r.handIns = handIns{}
 	}
-	payer, cost := r.payerOf(l.key), 1
+	payer, cost := r.payerOf(l.Key), 1
 	for _, w := range writes {
 		cost += 1 + len(w.Body)/handInBytes
 	}
 	r.handIns[payer], l.asideAt = max(r.handIns[payer], r.Now())+time.Duration(cost)*handInEvery, r.Now()
 	// What it has only relayed could still take effect, so that must come by an honest way.
-	return r.receiveWrites(l.key, l.session, slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !r.db.isVoid(w) }))
+	return r.receiveWrites(l.Key, l.Session, slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !r.db.isVoid(w) }))
 }
 
 func (r *Replica) sendHandIn(l *Link, out *Sending) {

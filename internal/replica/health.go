@@ -80,10 +80,10 @@ func (r *Replica) noteBackup() {
 }
 
 func (h *health) describe(s *wire.Status, l *Link, isVoter bool) {
-	if l.toVoter() || !l.peer.Far() || s.Relayed {
+	if l.ToVoter() || !l.Peer.Far() || s.Relayed {
 		s.Troubles = h.troubles
 	}
-	if isVoter && l.toVoter() {
+	if isVoter && l.ToVoter() {
 		s.BackedUp = h.backedUp
 	}
 }

@@ -134,21 +134,21 @@ func (k *keeper) entitled(shown *state.Hold) bool {
 
 // borrows reports whether the peer lends a hold. What it said before this replica's last answer no longer counts.
 func (k *keeper) borrows(l *Link, h *state.Hold) bool {
-	status := l.peer.Status()
+	status := l.Peer.Status()
 	if k.book.Moved || k.hasRetired() || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
 		return false
 	}
 	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
 }
 
-func (l *Link) knowsKeepers() bool { return l.build.Level >= booking.KeepersLevel }
+func (l *Link) knowsKeepers() bool { return l.Build.Level >= booking.KeepersLevel }
 
 func (l *Link) mayBorrow() bool {
-	return l.peer.Greeted() && !l.peer.Far() && !l.toVoter() && l.knowsKeepers()
+	return l.Peer.Greeted() && !l.Peer.Far() && !l.ToVoter() && l.knowsKeepers()
 }
 
 func (l *Link) isAmong(keepers []schema.Keeper) bool {
-	return slices.ContainsFunc(keepers, func(k schema.Keeper) bool { return k.Is(l.key.Name, l.key.Credential) })
+	return slices.ContainsFunc(keepers, func(k schema.Keeper) bool { return k.Is(l.Key.Name, l.Key.Credential) })
 }
 
 // tick keeps the book. An old folder may lack answers and borrowers, and so counts as a new one.
@@ -229,7 +229,7 @@ func (k *keeper) lend() {
 	}
 	for _, l := range k.links.listed {
 		if loan != nil && k.lendsTo(l) && !l.isAmong(k.book.Borrowers) {
-			k.book.Borrowers, news = append(k.book.Borrowers, schema.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
+			k.book.Borrowers, news = append(k.book.Borrowers, schema.Keeper{Name: l.Key.Name, Key: l.Key.Credential}), true
 		}
 	}
 	if k.loan = string(loan); news {
@@ -248,7 +248,7 @@ func (k *keeper) reliesUnheard() bool {
 
 // describe fills in what a peer is told about holds.
 func (k *keeper) describe(s *wire.Status, l *Link) {
-	if l.peer.Status().Full && !l.toVoter() {
+	if l.Peer.Status().Full && !l.ToVoter() {
 		s.Asked = k.askFor(l)
 	}
 	if !k.isServer() {
@@ -258,18 +258,18 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 	if k.loan != "" && k.lendsTo(l) && l.isAmong(k.saved) {
 		s.Loan = k.loan
 	}
-	if k.book.Unsure && l.toVoter() {
+	if k.book.Unsure && l.ToVoter() {
 		s.Absence = wire.Unsure
 	}
-	if l.toVoter() && k.db.log.Tables().HoldCount() > 0 {
+	if l.ToVoter() && k.db.log.Tables().HoldCount() > 0 {
 		s.Backdate = uint8(max(min(k.outOfTouch(), cutOffAfter)-wordCountsFor, 0).Truncate(backdateStep) / time.Second)
 	}
 	unanswered := func(a wire.Asked) bool { return a.Since > k.book.Answered || !k.isSaved() }
 	switch {
 	case k.db.log.Tables().HoldCount() == 0:
-	case l.toVoter() && k.reliesUnheard(), k.dark() && k.current() && (k.loan != "" || l.knowsKeepers()):
+	case l.ToVoter() && k.reliesUnheard(), k.dark() && k.current() && (k.loan != "" || l.knowsKeepers()):
 		s.Absence = wire.CutOff
-	case l.toVoter() && !k.hasKeepers() && !k.book.Unsure && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
+	case l.ToVoter() && !k.hasKeepers() && !k.book.Unsure && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
 		s.Absence = wire.Behind
 	}
 }
@@ -277,7 +277,7 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 // askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.
 func (k *keeper) askFor(l *Link) wire.Asked {
 	for _, h := range k.db.log.Tables().Holds() {
-		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == schema.MustAnswer && l.queued == 0 && l.session.Drained() {
+		if e := h.Keeper(l.Key.Name, l.Key.Credential); e != nil && e.Duty == schema.MustAnswer && l.queued == 0 && l.Session.Drained() {
 			return wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since}
 		}
 	}

@@ -39,7 +39,7 @@ func (s *steward) isLiveLaptop(m wire.Report) bool {
 
 // reportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
 func (s *steward) reportLaptops() {
-	if s.isServer() && s.links.find(func(l *Link) bool { return l.mayBorrow() && l.key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
+	if s.isServer() && s.links.find(func(l *Link) bool { return l.mayBorrow() && l.Key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
 		s.census.take(s.router.Parent())
 	}
 }
@@ -48,7 +48,7 @@ func (s *steward) reportLaptops() {
 func (s *steward) shareLaptops() {
 	laptops := sync.OnceValue(s.liveLaptops)
 	for _, l := range s.links.listed {
-		if l.peer.Greeted() && s.census.isSaved() {
+		if l.Peer.Greeted() && s.census.isSaved() {
 			s.nameLaptops(l, laptops)
 		}
 	}
@@ -56,12 +56,12 @@ func (s *steward) shareLaptops() {
 
 // nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
 func (s *steward) nameLaptops(l *Link, laptops func() wire.Census) {
-	if !s.isVoter() || l.key.Role != wire.Camp || l.aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
+	if !s.isVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
 		return
 	}
-	names := namesFor(l.peer.Site, laptops())
+	names := namesFor(l.Peer.Site, laptops())
 	if l.named == nil || !slices.Equal(l.named, names) {
-		l.session.Send(names)
+		l.Session.Send(names)
 	}
 	l.named, l.namedAt = names, s.census.news
 }
@@ -92,7 +92,7 @@ func (k *keeper) hearLaptops(names wire.Census) {
 }
 
 func (k *keeper) lendsTo(l *Link) bool {
-	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return credentialIn(m) == l.key.Credential })
+	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return credentialIn(m) == l.Key.Credential })
 }
 
 func (k *keeper) isRetired(b schema.Keeper) bool {

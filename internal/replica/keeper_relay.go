@@ -27,7 +27,7 @@ func (r *Replica) askForLaptops(up *Link, p wire.Presence) {
 	linked := slices.DeleteFunc(r.census.reports(), func(e wire.Report) bool { return !e.Linked || e.Site != r.Self.Site })
 	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), censusShareMax)], Credentials: p.Credentials}
 	m.Signature = r.Proofs.Sign(m.Statement())
-	up.session.Send(m)
+	up.Session.Send(m)
 }
 
 func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
@@ -44,7 +44,7 @@ func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
 		next, m.Path = r.pathUp(l, m.Path)
 	}
 	if next != nil {
-		next.session.Send(m)
+		next.Session.Send(m)
 	}
 }
 

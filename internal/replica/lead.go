@@ -45,23 +45,23 @@ func (r *Replica) tickLeads(links []*Link) {
 		passed := r.awake - cmp.Or(l.lead.tickedAt, r.awake)
 		l.lead.tickedAt = r.awake
 		switch {
-		case !l.peer.Greeted() || l.toVoter() == r.isVoter():
+		case !l.Peer.Greeted() || l.ToVoter() == r.isVoter():
 		case r.isVoter():
 			r.voter.watchLead(l, passed)
-		case l.lead.shown != nil && l.peer.Status().Commit >= l.lead.shown.Commit:
+		case l.lead.shown != nil && l.Peer.Status().Commit >= l.lead.shown.Commit:
 			l.lead.shown = nil
-		case l.session.Answered() && !l.hasPrimary() && r.Now()-l.lead.shownAt >= showLeadEvery:
-			r.showLead(l, l.peer.Status().Commit)
+		case l.Session.Answered() && !l.hasPrimary() && r.Now()-l.lead.shownAt >= showLeadEvery:
+			r.showLead(l, l.Peer.Status().Commit)
 		}
 	}
 }
 
 // hasPrimary reports whether the peer is the primary, or linked to it.
-func (l *Link) hasPrimary() bool { return l.peer.Hops() <= 1 && l.peer.Status().Primary != "" }
+func (l *Link) hasPrimary() bool { return l.Peer.Hops() <= 1 && l.Peer.Status().Primary != "" }
 
 // showLead shows a voter the seal of the last commit, if the voter has come less far.
 func (r *Replica) showLead(l *Link, theirs bayou.CSN) {
-	if head := r.db.head(); l.toVoter() && !r.isVoter() && head > theirs && (l.lead.shown == nil || head > l.lead.shown.Commit) {
+	if head := r.db.head(); l.ToVoter() && !r.isVoter() && head > theirs && (l.lead.shown == nil || head > l.lead.shown.Commit) {
 		if b, err := r.History.Read(head); err == nil { // after a base there may be no block, and the base is the proof
 			l.lead.shownAt = r.Now()
 			l.lead.shown = &wire.SealedHead{Commit: b.Last(), Digest: b.Digest, Seal: b.Seal}
@@ -77,18 +77,18 @@ func (db *database) shownAhead() bayou.CSN {
 	return 0
 }
 
-func (l *Link) site() string { return cmp.Or(l.CertifiedSite, l.peer.Site) }
+func (l *Link) site() string { return cmp.Or(l.CertifiedSite, l.Peer.Site) }
 
 func (v *voter) watchLead(l *Link, passed time.Duration) {
-	status, head := l.peer.Status(), v.db.head()
-	if l.key.Role == wire.Camp && !l.posing() {
-		v.members.succession.keepCamp(l.peer.Site)
+	status, head := l.Peer.Status(), v.db.head()
+	if l.Key.Role == wire.Camp && !l.Posing() {
+		v.members.succession.keepCamp(l.Peer.Site)
 	}
 	if h := status.Head; h != nil && h.Commit > max(head, l.lead.heard) && v.members.sealers.CheckHead(*h) == nil {
 		v.hearSealed(l, h.Commit, h.Seal.Sealer)
 	}
 	switch {
-	case l.session.Answered() && (l.key.Role == wire.Camp || l.peer.Lone()) && max(status.Commit, status.Ahead) <= head:
+	case l.Session.Answered() && (l.Key.Role == wire.Camp || l.Peer.Lone()) && max(status.Commit, status.Ahead) <= head:
 		v.group.Rejoined(l.site())
 	case status.Commit > head && v.salvaging() && v.Now()-v.db.committedAt >= time.Second:
 		l.lead.owedFor += passed
@@ -106,19 +106,19 @@ func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer schema.KeyID) {
 // noteCamps keeps the camps that a camp's server names.
 func (l *Link) noteCamps(members []wire.Member) {
 	for _, m := range members {
-		if l.key.Role == wire.Camp && m.Role == wire.Camp && len(l.lead.camps) < namedCampsMax && !slices.Contains(l.lead.camps, m.Site) {
+		if l.Key.Role == wire.Camp && m.Role == wire.Camp && len(l.lead.camps) < namedCampsMax && !slices.Contains(l.lead.camps, m.Site) {
 			l.lead.camps = append(l.lead.camps, m.Site)
 		}
 	}
 }
 
 // mayDeliver is false for a laptop that has failed to, or a thief could hold the voters up.
-func (l *Link) mayDeliver() bool { return !l.peer.BackedOff() || !l.peer.IsLaptop() }
+func (l *Link) mayDeliver() bool { return !l.Peer.BackedOff() || !l.Peer.IsLaptop() }
 
 func (h host) Offered() (highest bayou.CSN, by string) {
 	for _, l := range h.links.greeted() {
-		if claimed := l.peer.Status().Commit; claimed > highest && l.mayDeliver() && (l.lead.owedFor < claimPatience || l.lead.heard > h.db.head()) {
-			highest, by = claimed, l.key.Name
+		if claimed := l.Peer.Status().Commit; claimed > highest && l.mayDeliver() && (l.lead.owedFor < claimPatience || l.lead.heard > h.db.head()) {
+			highest, by = claimed, l.Key.Name
 		}
 	}
 	return highest, by
@@ -150,20 +150,20 @@ func (h host) Sites() []commit.Site {
 		sites[name], served[name] = commit.Site{Servers: servers}, true
 	}
 	for _, l := range h.links.greeted() {
-		if l.peer.Lone() {
+		if l.Peer.Lone() {
 			continue
 		}
-		s, status := sites[l.peer.Site], l.peer.Status()
-		spokenFor := served[l.peer.Site] || h.census.lone.named(l.peer.Site) != nil
-		speaks := l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && spokenFor)
+		s, status := sites[l.Peer.Site], l.Peer.Status()
+		spokenFor := served[l.Peer.Site] || h.census.lone.named(l.Peer.Site) != nil
+		speaks := l.Session.Answered() && !l.Posing() && !(l.Peer.IsLaptop() && spokenFor)
 		if s.Heard = s.Heard || speaks; l.mayDeliver() {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
-			s.Based = s.Based || !l.toVoter() && l.session.Offered().Commit > h.db.head()
+			s.Based = s.Based || !l.ToVoter() && l.Session.Offered().Commit > h.db.head()
 		}
-		if speaks && !status.Full && slices.Contains(s.Servers, l.key.Name) {
-			s.Told = append(s.Told, l.key.Name)
+		if speaks && !status.Full && slices.Contains(s.Servers, l.Key.Name) {
+			s.Told = append(s.Told, l.Key.Name)
 		}
-		sites[l.peer.Site] = s
+		sites[l.Peer.Site] = s
 	}
 	var list []commit.Site
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
@@ -200,5 +200,5 @@ func (h host) campServers() map[string][]string {
 
 func (h host) TakesPart(v commit.Voter) bool {
 	l := h.links.toVoter(v)
-	return l != nil && l.peer.Greeted() && l.build.Level >= h.db.level() && !l.peer.Status().Full && l.peer.Status().Primary != ""
+	return l != nil && l.Peer.Greeted() && l.Build.Level >= h.db.level() && !l.Peer.Status().Full && l.Peer.Status().Primary != ""
 }

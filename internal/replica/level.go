@@ -78,8 +78,8 @@ func (r Reporter) LevelObstacles(level release.Level) (obstacles []string) {
 	}
 	for _, v := range r.members.roster.Members() {
 		build := release.This()
-		if l := r.links.toVoter(v); l != nil && l.peer.Greeted() {
-			build = l.build
+		if l := r.links.toVoter(v); l != nil && l.Peer.Greeted() {
+			build = l.Build
 		} else if v != r.members.asVoter() {
 			obstacles = append(obstacles, v.Name+" is not linked to "+r.Self.Name+", so its release is not known for sure")
 			continue

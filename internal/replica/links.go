@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/replica/link"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -24,6 +25,8 @@ import (
 //	answerer: Hello, Status, Config, Have
 //	dialer:   Config, Have
 type Link struct {
+	link.Link
+
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
 	// Blocked is how long the sender has waited for the connection to take those, in nanoseconds.
@@ -36,18 +39,12 @@ type Link struct {
 	Silence func() time.Duration
 	// WaitingSince is when the message at hand began to wait for the replica, if the shell knows. Its reader keeps it.
 	WaitingSince time.Duration
-	// CertifiedSite is the one in the peer's certificate, if that has any. The shell sets it.
-	CertifiedSite string
 	// WritesChecked is set by a shell that passes on no writes which fail CheckWrites.
 	WritesChecked bool
 
 	number uint64 // which orders the links of a replica
-	key    auth.Key
 	dialed *topology.Target
 
-	peer     *topology.Peer
-	session  *antientropy.Session
-	kind     antientropy.Kind
 	awake    bool // the shell will step Writable without another Wake
 	inSites  bool // it is among wakeLists.sites
 	trickles bool // see uplink.go
@@ -62,13 +59,11 @@ type Link struct {
 	generation wire.Generation // of a voter's machine, as its Hello said
 	lead       lead
 	comparison comparison
-	aside      bool    // see aside.go
 	handIn     *handIn // nil unless one end is revoked
 	asideAt    time.Duration
 	wasCurrent bool // this voter had every commit when it told a peer that it has set aside which writes it holds
 	arbitrates bool // the commit group knows it as a link to an arbiter
 
-	build  release.Build // as its Hello said
 	census censusLink
 	clock  clockLink
 	share  topology.Share
@@ -92,34 +87,19 @@ type Link struct {
 	namedAt uint64      // the news of the census then
 }
 
-// Peer returns the name of the other end.
-func (l *Link) Peer() string { return l.key.Name }
-
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
 func NewLink(key auth.Key, dialed *topology.Target) *Link {
-	return &Link{Version: release.LinkMax, key: key, dialed: dialed}
-}
-
-func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.key.Name, Key: l.key.ID} }
-
-func (l *Link) toVoter() bool { return l.key.Role == wire.Voter }
-
-// posing reports whether the peer is a camp server that names a site other than its certificate's.
-func (l *Link) posing() bool {
-	return l.key.Role == wire.Camp && l.CertifiedSite != "" && l.CertifiedSite != l.peer.Site
+	return &Link{Link: link.Link{Key: key}, Version: release.LinkMax, dialed: dialed}
 }
 
 // distant reports whether the peer names this replica's site, though one of the two is elsewhere.
-func (l *Link) distant() bool { return l.kind == antientropy.Near && topology.IsDistant(l.RoundTrip) }
-
-// inGroup reports whether the link joins two voters, seated or not.
-func (l *Link) inGroup() bool { return l.kind == antientropy.Group && !l.aside }
+func (l *Link) distant() bool { return l.Kind == antientropy.Near && topology.IsDistant(l.RoundTrip) }
 
 // supersededIn reports whether the peer is a voter whose name is another machine's in the roster.
 func (l *Link) supersededIn(roster commit.Roster) bool {
-	holder, named := roster.Named(l.key.Name)
-	return named && l.toVoter() && holder.Key != l.key.ID
+	holder, named := roster.Named(l.Key.Name)
+	return named && l.ToVoter() && holder.Key != l.Key.ID
 }
 
 // A linkList is ordered by number, so that a link is found without a look at the rest.
@@ -178,7 +158,7 @@ const arrivingMax = 4
 // that peer holds too many open without a word.
 func (ls *links) expect(l *Link) (surplus *Link) {
 	ls.enter(l, &ls.arriving)
-	same := slices.DeleteFunc(slices.Clone(ls.byName[l.key.Name]), ls.open.has)
+	same := slices.DeleteFunc(slices.Clone(ls.byName[l.Key.Name]), ls.open.has)
 	if len(same) > arrivingMax {
 		return same[0]
 	}
@@ -187,15 +167,15 @@ func (ls *links) expect(l *Link) (surplus *Link) {
 
 func (ls *links) add(l *Link) {
 	ls.remove(l)
-	if ls.enter(l, &ls.open, &ls.listed, &ls.nearby); l.toVoter() {
+	if ls.enter(l, &ls.open, &ls.listed, &ls.nearby); l.ToVoter() {
 		ls.voters.add(l)
 	}
-	ls.byKey[l.key.ID] = l
+	ls.byKey[l.Key.ID] = l
 }
 
 func (ls *links) enter(l *Link, lists ...*linkList) {
 	ls.numbered++
-	l.number, ls.byName[l.key.Name] = ls.numbered, append(ls.byName[l.key.Name], l)
+	l.number, ls.byName[l.Key.Name] = ls.numbered, append(ls.byName[l.Key.Name], l)
 	for _, list := range lists {
 		list.add(l)
 	}
@@ -205,8 +185,8 @@ func (ls *links) enter(l *Link, lists ...*linkList) {
 func (ls *links) fileAsSite(l *Link) (unlisted bool) {
 	ls.nearby.remove(l)
 	ls.sites.add(l)
-	l.inSites, l.session.Queued = true, func() { ls.touch(l) }
-	if unlisted = l.peer.IsLaptop() && l.dialed == nil; unlisted {
+	l.inSites, l.Session.Queued = true, func() { ls.touch(l) }
+	if unlisted = l.Peer.IsLaptop() && l.dialed == nil; unlisted {
 		ls.listed.remove(l)
 		ls.unlisted.add(l)
 	}
@@ -220,12 +200,12 @@ func (ls *links) remove(l *Link) {
 	for _, list := range [...]*linkList{&ls.open, &ls.voters, &ls.listed, &ls.unlisted, &ls.fetching, &ls.arriving, &ls.nearby, &ls.sites} {
 		list.remove(l)
 	}
-	is, name := func(o *Link) bool { return o == l }, l.key.Name
+	is, name := func(o *Link) bool { return o == l }, l.Key.Name
 	if ls.byName[name] = slices.DeleteFunc(ls.byName[name], is); len(ls.byName[name]) == 0 {
 		delete(ls.byName, name)
 	}
-	if ls.byKey[l.key.ID] == l {
-		delete(ls.byKey, l.key.ID)
+	if ls.byKey[l.Key.ID] == l {
+		delete(ls.byKey, l.Key.ID)
 	}
 	ls.aside, l.inSites = slices.DeleteFunc(ls.aside, is), false
 }
@@ -260,21 +240,21 @@ func (ls *links) named(name string, roster commit.Roster) *Link {
 }
 
 func (ls *links) toVoter(v commit.Voter) *Link {
-	return ls.findVoter(func(l *Link) bool { return l.voter() == v })
+	return ls.findVoter(func(l *Link) bool { return l.Voter() == v })
 }
 
 // twinOf returns the link that l would double. A voter's key counts too: the old
 // machine of a replaced one must be able to hand over its writes without ousting the new.
 func (ls *links) twinOf(l *Link, roster commit.Roster) *Link {
-	if l.toVoter() {
-		return ls.toVoter(l.voter())
+	if l.ToVoter() {
+		return ls.toVoter(l.Voter())
 	}
-	return ls.named(l.key.Name, roster)
+	return ls.named(l.Key.Name, roster)
 }
 
 // greeted returns the links on which more than a Hello may be sent.
 func (ls *links) greeted() []*Link {
-	return slices.DeleteFunc(slices.Clone(ls.open), func(l *Link) bool { return !l.peer.Greeted() })
+	return slices.DeleteFunc(slices.Clone(ls.open), func(l *Link) bool { return !l.Peer.Greeted() })
 }
 
 // refuseFor is how long a peer with another history, real or forged, gets no link.
@@ -292,7 +272,7 @@ func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topo
 	list := make([]topology.Link, 0, len(ls.listed))
 	for _, l := range ls.listed {
 		if !l.supersededIn(roster) { // or else its successor is still to be dialed
-			list = append(list, router.Link(l.peer, l.session.Answered(), ls.Now()))
+			list = append(list, router.Link(l.Peer, l.Session.Answered(), ls.Now()))
 		}
 	}
 	return list

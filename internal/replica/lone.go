@@ -110,7 +110,7 @@ func (c *loneCensus) save(e *loneEntry) {
 
 // look notes the peer of a link, if that is a lone replica.
 func (c *loneCensus) look(l *Link) {
-	if !l.peer.Greeted() || !l.peer.Lone() {
+	if !l.Peer.Greeted() || !l.Peer.Lone() {
 		return
 	}
 	r := l.report(c.Now())
@@ -128,7 +128,7 @@ func (c *loneCensus) welcome(l *Link) {
 		all = append(all, e.asOf(c.Wall()))
 	}
 	for part := range slices.Chunk(all, loneToldMax) {
-		l.session.Send(part)
+		l.Session.Send(part)
 	}
 }
 
@@ -159,8 +159,8 @@ func (c *loneCensus) tick() {
 	}
 	for part := range slices.Chunk(c.untold, loneToldMax) {
 		for _, l := range c.links.voters {
-			if l.session.Answered() {
-				l.session.Send(part)
+			if l.Session.Answered() {
+				l.Session.Send(part)
 			}
 		}
 	}
@@ -189,15 +189,15 @@ func (h host) LoneSites() []commit.Lone {
 		sites = append(sites, commit.Lone{Name: e.Name})
 	}
 	for _, l := range h.links.open {
-		i, known := slices.BinarySearchFunc(sites, l.key.Name, func(s commit.Lone, name string) int { return strings.Compare(s.Name, name) })
-		if !known || !l.peer.Greeted() || !l.peer.Lone() {
+		i, known := slices.BinarySearchFunc(sites, l.Key.Name, func(s commit.Lone, name string) int { return strings.Compare(s.Name, name) })
+		if !known || !l.Peer.Greeted() || !l.Peer.Lone() {
 			continue
 		}
-		s, status := &sites[i], l.peer.Status()
+		s, status := &sites[i], l.Peer.Status()
 		// One that has failed to deliver is not waited for, and so must be given up.
-		s.Heard, s.Ahead = l.session.Answered(), max(status.Commit, status.Ahead)
+		s.Heard, s.Ahead = l.Session.Answered(), max(status.Commit, status.Ahead)
 		if l.mayDeliver() {
-			s.Commit, s.Ahead, s.Based = status.Commit, status.Ahead, l.session.Offered().Commit > h.db.head()
+			s.Commit, s.Ahead, s.Based = status.Commit, status.Ahead, l.Session.Offered().Commit > h.db.head()
 		}
 	}
 	return sites

@@ -87,7 +87,7 @@ func (c *medianClock) look() {
 // doubts reports whether the times that a link has told may have been carried through a suspend, in which the monotonic
 // clock stands still. That looks just like a wall clock that was set ahead, except that links don't outlive it.
 func (c *medianClock) doubts(l *Link) bool {
-	return c.leaptAt != 0 && l.clock.heard != nil && l.peer.HeardAt() < c.leaptAt+drainMax
+	return c.leaptAt != 0 && l.clock.heard != nil && l.Peer.HeardAt() < c.leaptAt+drainMax
 }
 
 func (c *medianClock) doubtsAny() bool {
@@ -104,7 +104,7 @@ func (c *medianClock) read() time.Time {
 	byName := map[string]time.Time{c.Self.Name: own}
 	for _, l := range c.links.listed {
 		for name, zero := range l.clock.heard {
-			if _, known := byName[name]; !known || name == l.key.Name {
+			if _, known := byName[name]; !known || name == l.Key.Name {
 				byName[name] = zero
 			}
 		}

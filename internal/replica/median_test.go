@@ -150,7 +150,7 @@ func TestASuspendIsToldFromAClockThatWasSetAhead(t *testing.T) {
 			if suspended {
 				g.drop(l)
 			} else {
-				g.say(l, *l.peer.Status())
+				g.say(l, *l.Peer.Status())
 				wantAge = *leap
 			}
 		}

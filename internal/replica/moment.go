@@ -101,13 +101,13 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 			continue
 		}
 		maps.Copy(byName, l.clock.heard)
-		if !c.isVoter() && c.shows(l, own) && !agree(byName[l.key.Name], own) {
-			byName[l.key.Name] = own
+		if !c.isVoter() && c.shows(l, own) && !agree(byName[l.Key.Name], own) {
+			byName[l.Key.Name] = own
 		}
 		if !l.clock.vouched.IsZero() {
 			vouched = append(vouched, l.clock.vouched)
 		}
-		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.toVoter()) {
+		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.ToVoter()) {
 			told = agreed
 		}
 	}

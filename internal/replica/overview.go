@@ -58,7 +58,7 @@ type VoterStatus struct {
 func (r Reporter) Overview() Overview {
 	confirmed := bayou.Vector{}
 	for _, l := range slices.Concat(r.links.open, r.links.aside) {
-		for _, n := range l.session.Confirmed() {
+		for _, n := range l.Session.Confirmed() {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}
 	}
@@ -99,8 +99,8 @@ func (r Reporter) voters() (list []VoterStatus) {
 		voters = append(voters, self)
 	}
 	for _, l := range r.links.open {
-		if l.inGroup() && !roster.Has(l.voter()) {
-			voters = append(voters, l.voter())
+		if l.InGroup() && !roster.Has(l.Voter()) {
+			voters = append(voters, l.Voter())
 		}
 	}
 	primary, _ := r.router.Primary()
@@ -112,8 +112,8 @@ func (r Reporter) voters() (list []VoterStatus) {
 		if r.voter.voting() {
 			s.SlowDisk = r.voter.group.SlowDisk(v)
 		}
-		if l := r.links.toVoter(v); l != nil && l.peer.Greeted() {
-			s.Linked, s.Site, s.Commit = true, l.peer.Site, uint64(l.peer.Status().Commit)
+		if l := r.links.toVoter(v); l != nil && l.Peer.Greeted() {
+			s.Linked, s.Site, s.Commit = true, l.Peer.Site, uint64(l.Peer.Status().Commit)
 		} else if v == self {
 			s.Linked, s.Site, s.Commit = true, r.Self.Site, uint64(r.db.head())
 		}
@@ -147,7 +147,7 @@ type KeyStatus struct {
 func (r Reporter) Keys() (keys []KeyStatus) {
 	met, linked := map[string]bool{}, map[trust.KeyID]bool{}
 	for _, l := range r.links.open {
-		linked[l.key.ID] = true
+		linked[l.Key.ID] = true
 	}
 	for _, k := range r.members.keys {
 		met[k.Name] = true

@@ -39,7 +39,7 @@ func TestNoWriteGoesAheadOfAParkedOne(t *testing.T) {
 		}
 		for _, l := range []*Link{voter, g.greeted(neighbour)} {
 			if ids, want := g.offeredOn(l), []string{parked.ID, "later:1"}; !slices.Equal(ids, want) {
-				t.Errorf("%s: %s is offered %v, want %v", name, l.key.Name, ids, want)
+				t.Errorf("%s: %s is offered %v, want %v", name, l.Key.Name, ids, want)
 			}
 		}
 	}

@@ -26,7 +26,7 @@ func (r *Replica) sendPresenceIfDue() {
 		return
 	}
 	up := r.parentLink()
-	if up == nil || up.toVoter() || !up.session.Answered() {
+	if up == nil || up.ToVoter() || !up.Session.Answered() {
 		return
 	}
 	s.signedBeacon = b
@@ -36,7 +36,7 @@ func (r *Replica) sendPresenceIfDue() {
 			m.Relied = r.db.head()
 		}
 		m.Signature = r.Proofs.Sign(m.Statement())
-		up.session.Send(m)
+		up.Session.Send(m)
 		r.askForLaptops(up, m)
 	}
 }
@@ -58,7 +58,7 @@ func (r *Replica) receivePresence(l *Link, m wire.Presence) {
 	if !r.isVoter() {
 		if up, _ := r.pathUp(l, nil); up != nil && m.Hops < topology.HopsMax {
 			m.Hops++
-			up.session.Send(m)
+			up.Session.Send(m)
 		}
 		return
 	}

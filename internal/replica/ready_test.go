@@ -70,8 +70,8 @@ func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 			t.Errorf("%s: it serves reads, and knows that it is behind", name)
 		}
 		g.commit(someLog.blocks[1])
-		if g.pass(planEvery, nil); g.start.ready != (l.peer.Status().Horizon == next) {
-			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.peer.Status().Horizon, g.start.ready)
+		if g.pass(planEvery, nil); g.start.ready != (l.Peer.Status().Horizon == next) {
+			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.Peer.Status().Horizon, g.start.ready)
 		}
 	}
 }

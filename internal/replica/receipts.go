@@ -111,15 +111,15 @@ func (rf *receiptFile) prune() {
 // passOn sends a neighbour the receipts that it can use. They go up to the hub as well as down from it,
 // since they may have come while another was the hub, or with a laptop from another site.
 func (rf *receiptFile) passOn(l *Link) {
-	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || l.toVoter() || !l.peer.Greeted() || l.peer.Status().Full {
+	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.Kind != antientropy.Near || l.ToVoter() || !l.Peer.Greeted() || l.Peer.Status().Full {
 		return
 	}
 	for _, f := range rf.filed {
-		if l.session.Commit() < max(f.head, rf.pruned) || l.session.Crowded() {
+		if l.Session.Commit() < max(f.head, rf.pruned) || l.Session.Crowded() {
 			return
 		}
-		if f.number >= l.receiptsFrom && f.from != l && f.last > l.session.Commit() {
-			l.session.Send(wire.Receipts{Packed: f.packed})
+		if f.number >= l.receiptsFrom && f.from != l && f.last > l.Session.Commit() {
+			l.Session.Send(wire.Receipts{Packed: f.packed})
 		}
 		l.receiptsFrom = max(l.receiptsFrom, f.number+1)
 	}
@@ -156,11 +156,11 @@ func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, 
 // behind. A new link may show that it is, and to wait for the answer would cost the crews a round trip.
 func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	source := r.router.Source()
-	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() {
+	if source == nil || !source.Far() || !l.Peer.Far() || !l.ToVoter() {
 		return
 	}
-	t.Standby = l.peer != source && l.session.Answered()
-	t.AskReceipts = t.Standby || l.peer == source && (!l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+min(r.ReceiptLag, antientropy.ReceiptLagMin))
+	t.Standby = l.Peer != source && l.Session.Answered()
+	t.AskReceipts = t.Standby || l.Peer == source && (!l.Peer.Greeted() || l.Peer.Status().Commit > r.db.head()+min(r.ReceiptLag, antientropy.ReceiptLagMin))
 }
 
 func (m *membership) signReceipts(r *wire.Receipts) {
@@ -170,21 +170,21 @@ func (m *membership) signReceipts(r *wire.Receipts) {
 // receiveReceipts believes what any voter has signed, whoever brings it. A receipt is an entry of
 // the log, so it is as true when it is replayed, or was meant for another site.
 func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
-	if r.isVoter() || l.peer.Far() && !l.toVoter() {
+	if r.isVoter() || l.Peer.Far() && !l.ToVoter() {
 		return errors.New("receipts go only from a voter to a site, and round that site")
 	}
 	if err := r.members.sealers.CheckReceipts(m); err != nil {
 		return err
 	}
-	room := r.disk.Space() == flush.Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
+	room := r.disk.Space() == flush.Plenty || !l.Peer.Far() // a neighbour stops once it hears, and sends nothing twice
 	// As with seals, the site's server may have taken honest ones before it knew of their signer's revocation.
-	disowned := l.key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
+	disowned := l.Key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
 	if !room || disowned || r.mayBeOfLevel1(m.List) || r.db.log.Contradicted() != nil {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {
 		r.disk.Tail.Sync() // at once, like a commit
-		if l.peer.Far() || l.peer == r.router.Source() {
+		if l.Peer.Far() || l.Peer == r.router.Source() {
 			r.router.Fed(fresh.Bytes, r.Now())
 		}
 	}

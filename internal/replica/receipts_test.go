@@ -124,7 +124,7 @@ func expectReceipts(t *testing.T, g *rig, l *Link, want int) {
 	t.Helper()
 	got := 0
 	if g.pass(time.Second, func() { got += len(only[wire.Receipts](g.sent(l))) }); got != want {
-		t.Errorf("%s is sent %d messages of receipts, want %d", l.key.Name, got, want)
+		t.Errorf("%s is sent %d messages of receipts, want %d", l.Key.Name, got, want)
 	}
 }
 

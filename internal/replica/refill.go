@@ -61,11 +61,11 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 		if b := router.Beacon(); b != nil {
 			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))
 		}
-		has := min(l.horizon, l.peer.Status().Commit) // what it only expects may be a thief's word
+		has := min(l.horizon, l.Peer.Status().Commit) // what it only expects may be a thief's word
 		switch {
-		case l.toVoter():
+		case l.ToVoter():
 			goal.Proven = max(goal.Proven, has)
-		case !f.isVoter() && (!l.peer.IsLaptop() || l.delivered):
+		case !f.isVoter() && (!l.Peer.IsLaptop() || l.delivered):
 			goal.Claimed = max(goal.Claimed, has)
 		}
 	}
@@ -120,12 +120,12 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 	}
 	head, heard, better := r.db.head(), 0, false
 	for _, l := range r.links.voters {
-		if l.session.Answered() {
+		if l.Session.Answered() {
 			heard++
 		}
-		if s := l.peer.Status(); !l.session.Answered() || s.Dropped > head {
-			short = append(short, l.peer)
-		} else if s.Commit > head && !l.peer.BackedOff() {
+		if s := l.Peer.Status(); !l.Session.Answered() || s.Dropped > head {
+			short = append(short, l.Peer)
+		} else if s.Commit > head && !l.Peer.BackedOff() {
 			better = true
 		}
 	}

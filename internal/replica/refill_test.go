@@ -61,7 +61,7 @@ func TestEmptyVoterRefillsFromOneThatHasTheBodies(t *testing.T) {
 		t.Error("it takes commits without bodies before it has heard the other voter")
 	}
 	whole := g.hear(voter("whole"), wire.Status{Commit: 900, Hops: 2, Primary: "short"})
-	if g.pass(time.Second, nil); g.router.Source() != whole.peer {
+	if g.pass(time.Second, nil); g.router.Source() != whole.Peer {
 		t.Errorf("its source is %s", nameOf(g.router.Source()))
 	}
 	g.drop(whole)

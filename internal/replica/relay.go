@@ -15,7 +15,7 @@ import (
 // This file has the questions that travel toward the primary, and whose answers come back by the same path.
 
 func (r *Replica) parentLink() *Link {
-	isParent := func(l *Link) bool { return l.peer == r.router.Parent() }
+	isParent := func(l *Link) bool { return l.Peer == r.router.Parent() }
 	if l := r.links.findVoter(isParent); l != nil || r.router.Parent() == nil {
 		return l
 	}
@@ -25,16 +25,16 @@ func (r *Replica) parentLink() *Link {
 // pathUp returns the link on which to pass a question on, or nil, and the path that it then has.
 func (r *Replica) pathUp(from *Link, path wire.Path) (*Link, wire.Path) {
 	up := r.parentLink()
-	if up == nil || up == from || up.session.Crowded() || len(path) == wire.PathMax {
+	if up == nil || up == from || up.Session.Crowded() || len(path) == wire.PathMax {
 		return nil, nil
 	}
-	return up, append(slices.Clip(path), from.key.ID)
+	return up, append(slices.Clip(path), from.Key.ID)
 }
 
 // pathDown is the same for an answer whose path is not empty.
 func (r *Replica) pathDown(path wire.Path) (*Link, wire.Path) {
 	last := len(path) - 1
-	if l := r.links.byKey[path[last]]; l != nil && l.peer.Greeted() && !l.session.Crowded() {
+	if l := r.links.byKey[path[last]]; l != nil && l.Peer.Greeted() && !l.Session.Crowded() {
 		return l, path[:last]
 	}
 	return nil, nil
@@ -42,18 +42,18 @@ func (r *Replica) pathDown(path wire.Path) (*Link, wire.Path) {
 
 // receiveOffer answers an offer of writes. A voter leaves that to the primary, since two camps may send to different voters.
 func (r *Replica) receiveOffer(l *Link, m wire.Offer) error {
-	sender, kind := [8]byte(l.key.ID), l.kind
+	sender, kind := [8]byte(l.Key.ID), l.Kind
 	if len(m.Path) > 0 {
-		if !l.inGroup() {
+		if !l.InGroup() {
 			return errors.New("only voters pass offers on")
 		}
 		sender, kind = m.Path[0], antientropy.Far
-	} else if err := l.session.HearOffer(m); err != nil {
+	} else if err := l.Session.HearOffer(m); err != nil {
 		return err
 	}
-	if up, path := r.pathUp(l, m.Path); up != nil && up.inGroup() {
+	if up, path := r.pathUp(l, m.Path); up != nil && up.InGroup() {
 		m.Path = path
-		up.session.Send(m)
+		up.Session.Send(m)
 	} else {
 		sendRangeRequest(l, r.intake.Answer(sender, m, kind, r.Now()))
 	}
@@ -62,8 +62,8 @@ func (r *Replica) receiveOffer(l *Link, m wire.Offer) error {
 
 func (r *Replica) receiveRangeRequest(l *Link, m wire.RangeRequest) {
 	if len(m.Path) == 0 {
-		l.session.HearRangeRequest(m, r.Now())
-	} else if down, path := r.pathDown(m.Path); down != nil && l.inGroup() {
+		l.Session.HearRangeRequest(m, r.Now())
+	} else if down, path := r.pathDown(m.Path); down != nil && l.InGroup() {
 		m.Path = path
 		sendRangeRequest(down, m)
 	}
@@ -71,9 +71,9 @@ func (r *Replica) receiveRangeRequest(l *Link, m wire.RangeRequest) {
 
 func sendRangeRequest(l *Link, m wire.RangeRequest) {
 	if len(m.Path) == 0 {
-		l.session.SendRangeRequest(m)
+		l.Session.SendRangeRequest(m)
 	} else {
-		l.session.Send(m)
+		l.Session.Send(m)
 	}
 }
 
@@ -81,14 +81,14 @@ func sendRangeRequest(l *Link, m wire.RangeRequest) {
 // be to another voter. The range then passes the writes that are on their way there from here, and so must wait for those as well.
 func (r *Replica) receiveRange(from auth.Key, early *antientropy.Range) {
 	up, after := r.parentLink(), early.After
-	if up == nil || !up.inGroup() || up.session.Crowded() || len(after.Path) == wire.PathMax {
+	if up == nil || !up.InGroup() || up.Session.Crowded() || len(after.Path) == wire.PathMax {
 		r.intake.Keep(early)
 		return
 	}
 	if after.Names = append(after.Names, r.db.log.Tips()...); len(after.Names) <= wire.ListMax {
 		after.Path = append(after.Path, from.ID)
-		up.session.Send(after)
-		up.session.Send(early.Writes)
+		up.Session.Send(after)
+		up.Session.Send(early.Writes)
 	}
 }
 
@@ -105,19 +105,19 @@ const (
 
 func (r *Replica) fetchIfDue(now time.Duration) {
 	up := r.parentLink()
-	if r.voter.seated() && up != nil && !up.toVoter() && up.peer.Status().Commit > r.db.head() && now >= up.fetchAt {
+	if r.voter.seated() && up != nil && !up.ToVoter() && up.Peer.Status().Commit > r.db.head() && now >= up.fetchAt {
 		up.fetchAt = now + fetchPatience
-		up.session.Send(wire.Fetch{After: r.db.head()})
+		up.Session.Send(wire.Fetch{After: r.db.head()})
 	}
 }
 
 func (r *Replica) receiveFetch(l *Link, m wire.Fetch) error {
-	if l.peer.IsLaptop() || len(m.Path) == 0 && !l.toVoter() {
+	if l.Peer.IsLaptop() || len(m.Path) == 0 && !l.ToVoter() {
 		return nil // a stolen laptop must not read other sites' requests
 	}
 	if !r.isVoter() {
 		if up, path := r.pathUp(l, m.Path); up != nil {
-			up.session.Send(wire.Fetch{Path: path, After: m.After})
+			up.Session.Send(wire.Fetch{Path: path, After: m.After})
 		}
 		return nil
 	}
@@ -132,7 +132,7 @@ func (r *Replica) receiveFetch(l *Link, m wire.Fetch) error {
 	}
 	answer := wire.Fetched{Path: m.Path, Block: wire.AppendWithRequests(nil, b), Sealer: r.members.sealer}
 	answer.Signature = r.Seals.Sign(answer.Statement())
-	l.session.Send(answer)
+	l.Session.Send(answer)
 	return nil
 }
 
@@ -141,13 +141,13 @@ func (r *Replica) hasSeat(key [8]byte) bool {
 }
 
 func (r *Replica) receiveFetched(l *Link, m wire.Fetched) error {
-	if l.peer != r.router.Parent() {
+	if l.Peer != r.router.Parent() {
 		return nil
 	}
 	if len(m.Path) > 0 {
 		if down, path := r.pathDown(m.Path); down != nil {
 			m.Path = path
-			down.session.Send(m)
+			down.Session.Send(m)
 		}
 		return nil
 	}

@@ -102,7 +102,7 @@ func (r *reliance) noteLag(head, horizon bayou.CSN) {
 // hasMore reports whether a peer in the site holds a write or a commit that this replica lacks.
 func (r *reliance) hasMore(l *Link) bool {
 	lacks := func(n bayou.Name) bool { return r.db.log.Held(n.Stream) < n.Seq }
-	return !l.peer.Far() && (l.peer.Status().Commit > r.db.head() || slices.ContainsFunc(l.session.Confirmed(), lacks))
+	return !l.Peer.Far() && (l.Peer.Status().Commit > r.db.head() || slices.ContainsFunc(l.Session.Confirmed(), lacks))
 }
 
 // current reports whether the replica has all that it knows of. Otherwise a slot that looks free may be taken.
@@ -116,13 +116,13 @@ func (r *reliance) hasHold() bool {
 
 // isOwnServer reports whether the peer's word is ground for a cover. A server that is low on disk passes nothing on between its laptops.
 func (r *reliance) isOwnServer(l *Link) bool {
-	p := l.peer
-	return l.key.Role == wire.Camp && !l.posing() && p.Site == r.Self.Site && !p.Far() && !p.Status().Full
+	p := l.Peer
+	return l.Key.Role == wire.Camp && !l.Posing() && p.Site == r.Self.Site && !p.Far() && !p.Status().Full
 }
 
 // reach says how the replica stands to the primary, in answering a write.
 func (r *reliance) reach() booking.Reach {
-	server := firstLink(r.links.nearby, func(l *Link) bool { return r.isOwnServer(l) && l.peer.Status().Absence == wire.CutOff })
+	server := firstLink(r.links.nearby, func(l *Link) bool { return r.isOwnServer(l) && l.Peer.Status().Absence == wire.CutOff })
 	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.router.Lost() || r.router.Unproven(r.Now()) > 0)
 	switch {
 	case !cutOff && !r.dark(), !r.hasHold(): // which spares each write a search for one

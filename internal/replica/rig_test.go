@@ -380,7 +380,7 @@ func (g *rig) beacon(at bayou.CSN) *wire.Beacon {
 // passWithBeacons lets time go by while a peer repeats its status, with a new beacon each time.
 func (g *rig) passWithBeacons(d time.Duration, l *Link, primaryAt bayou.CSN) {
 	for end := g.now + d; g.now < end; g.pass(time.Second, nil) {
-		status := *l.peer.Status()
+		status := *l.Peer.Status()
 		status.Beacon = g.beacon(primaryAt)
 		g.say(l, status)
 	}

@@ -64,7 +64,7 @@ func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 		for _, m := range []wire.Message{wire.Hello{Self: successor}, wire.Status{Primary: successor.Name}, wire.Config{Roster: roster.Encode()}, wire.Have{}} {
 			g.say(uplink, m)
 		}
-		if g.pass(falseRouteLasts+time.Second-g.now, func() { g.say(uplink, wire.Status{Primary: successor.Name}) }); g.router.Parent() != uplink.peer {
+		if g.pass(falseRouteLasts+time.Second-g.now, func() { g.say(uplink, wire.Status{Primary: successor.Name}) }); g.router.Parent() != uplink.Peer {
 			t.Errorf("%s: the parent is %s", name, nameOf(g.router.Parent()))
 		}
 	}

@@ -21,13 +21,13 @@ type proof struct {
 
 // wantsProofFrom reports whether a voter is to ask for the base of a peer that can't deliver its next commit.
 func (r *Replica) wantsProofFrom(l *Link) bool {
-	base := l.session.Offered()
+	base := l.Session.Offered()
 	return base.Commit > r.db.head() && base != l.proof.base && r.voter.salvaging()
 }
 
 // receiveProof never ends the link, since the voters wait for a camp's commits only while they have one to it.
 func (r *Replica) receiveProof(from *Link, p wire.Part) {
-	if p.BaseID == from.proof.base || p.BaseID != from.session.Offered() || p.Commit <= r.db.head() {
+	if p.BaseID == from.proof.base || p.BaseID != from.Session.Offered() || p.Commit <= r.db.head() {
 		return
 	}
 	if from.proof = (proof{base: p.BaseID}); r.members.sealers.CheckPart(p) == nil && !auth.Disowned(p.Sealer, r.db.log.Tables(), r.members.roster) {
@@ -85,7 +85,7 @@ type lateBlock struct {
 // putsAside keeps a block that a voter had asked a camp for, and that comes after it has stopped fetching.
 // The camp won't send it again on this link, and the voter may have to fetch again before the others bring it.
 func (r *Replica) putsAside(from *Link, b bayou.Block) bool {
-	if !r.isVoter() || from.toVoter() || !from.peer.Used() || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
+	if !r.isVoter() || from.ToVoter() || !from.Peer.Used() || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
 		return false
 	}
 	from.late = append(from.late, lateBlock{b.Last(), wire.PackBlock(b)})
@@ -100,7 +100,7 @@ func (r *Replica) takeLate(from *Link) error {
 			return err
 		}
 		from.late = slices.Delete(from.late, 0, 1)
-		if err := r.receiveCommits(from.key.Role, b); err != nil {
+		if err := r.receiveCommits(from.Key.Role, b); err != nil {
 			return err
 		}
 	}
@@ -115,7 +115,7 @@ func (r *Replica) resumeSalvage(links []*Link) {
 	for _, l := range links {
 		l.late = slices.DeleteFunc(l.late, func(b lateBlock) bool { return b.last <= r.db.head() })
 		if err := r.blame(l, r.takeLate(l)); err != nil {
-			r.Log.Warn("dropping a link whose commits can't be taken", "peer", l.key.Name, "error", err)
+			r.Log.Warn("dropping a link whose commits can't be taken", "peer", l.Key.Name, "error", err)
 			r.hangUp(l)
 		}
 	}

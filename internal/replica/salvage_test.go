@@ -218,8 +218,8 @@ func TestAVoterThatFetchesAgainTakesTheCommitsThatCameLate(t *testing.T) {
 		third.call(func() { must(third.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 		n.run(2 * time.Second)
 		n.cuts[sitesOf(follower.name, third.name)] = true
-		if n.run(2 * time.Second); !l.peer.Used() || follower.voter.salvaging() || follower.db.head() != first-1 {
-			t.Fatalf("setup: at commit %d, the camp has been asked (%t), and still is (%t)", follower.db.head(), l.peer.Used(), follower.voter.salvaging())
+		if n.run(2 * time.Second); !l.Peer.Used() || follower.voter.salvaging() || follower.db.head() != first-1 {
+			t.Fatalf("setup: at commit %d, the camp has been asked (%t), and still is (%t)", follower.db.head(), l.Peer.Used(), follower.voter.salvaging())
 		}
 		want, forged := first, then == "a forged seal"
 		if forged {

@@ -19,8 +19,8 @@ func (r *Replica) shareSites(now time.Duration) {
 	head := r.db.head()
 	claimed := head
 	for _, l := range r.links.voters {
-		if status := l.peer.Status(); l.inGroup() && status.Hops <= 1 && now-l.peer.HeardAt() < topology.ReviewEvery {
-			others, claimed = append(others, topology.Colleague{Name: l.key.Name, Load: status.Load}), max(claimed, status.Commit)
+		if status := l.Peer.Status(); l.InGroup() && status.Hops <= 1 && now-l.Peer.HeardAt() < topology.ReviewEvery {
+			others, claimed = append(others, topology.Colleague{Name: l.Key.Name, Load: status.Load}), max(claimed, status.Commit)
 		}
 	}
 	was := r.sharer.Overloaded()
@@ -37,10 +37,10 @@ func (r *Replica) shareSites(now time.Duration) {
 func (r *Replica) fedSites() (sites []topology.Site) {
 	head := r.db.head()
 	for _, l := range r.links.sites {
-		if status := l.peer.Status(); status.Follow {
+		if status := l.Peer.Status(); status.Follow {
 			sites = append(sites, topology.Site{
-				Share: &l.share, Queues: l.trickles, Sent: l.Sent.Load(), Hungry: l.session.Commit()+r.ReceiptLag < head,
-				Movable: l.Version >= referralsFrom && l.queued == 0 && l.session.Drained(), Current: status.Commit+antientropy.CatchingUpLag > head,
+				Share: &l.share, Queues: l.trickles, Sent: l.Sent.Load(), Hungry: l.Session.Commit()+r.ReceiptLag < head,
+				Movable: l.Version >= referralsFrom && l.queued == 0 && l.Session.Drained(), Current: status.Commit+antientropy.CatchingUpLag > head,
 			})
 		} else {
 			l.share = topology.Share{}

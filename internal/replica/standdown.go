@@ -284,7 +284,7 @@ func (k *keeper) shouldKeep(h *state.Hold) bool {
 	if !k.isServer() {
 		return unkept && h.InForce && !k.hasMember(h.Site, wire.Camp) && !k.hasMember(h.Site, wire.Voter)
 	}
-	serves := func(l *Link) bool { return l.mayBorrow() && l.peer.IsLaptop() }
+	serves := func(l *Link) bool { return l.mayBorrow() && l.Peer.IsLaptop() }
 	return unkept || !h.InForce && k.book.From < h.Opened || k.links.find(serves) != nil
 }
 

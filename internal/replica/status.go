@@ -112,13 +112,13 @@ func (r Reporter) Status() Status {
 		s.OldestTentative = max(r.Wall().Sub(stamp.Time()), 0)
 	}
 	for _, l := range r.links.open {
-		if r.isVoter() && l.peer.Lone() {
+		if r.isVoter() && l.Peer.Lone() {
 			s.LoneLinks++
 			continue
 		}
 		s.Links = append(s.Links, LinkStatus{
-			Peer: l.key.Name, Site: l.peer.Site, Release: l.build.Name, Version: l.Version, Commit: l.session.Commit(),
-			Parent: l.peer == r.router.Parent(), Source: l.peer == r.router.Source(),
+			Peer: l.Key.Name, Site: l.Peer.Site, Release: l.Build.Name, Version: l.Version, Commit: l.Session.Commit(),
+			Parent: l.Peer == r.router.Parent(), Source: l.Peer == r.router.Source(),
 			Sent: l.Sent.Load(), Received: l.Received.Load(),
 		})
 	}

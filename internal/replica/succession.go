@@ -256,11 +256,11 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 		s.awaited = s.changes
 	}
 	for _, l := range slices.Concat(r.links.open, r.links.aside) {
-		if !l.peer.Greeted() {
+		if !l.Peer.Greeted() {
 			continue
 		}
 		if l != from {
-			l.session.Send(wire.Config{Claims: news})
+			l.Session.Send(wire.Config{Claims: news})
 		}
 		if r.isShutOut(l) {
 			r.setAside(l)

@@ -46,7 +46,7 @@ func (r *Replica) watchSurplus() {
 	r.surplus.watch(r.router.Beacon(), head, r.awake)
 	// A force gives up whole sites, so a voter's neighbour may have the same surplus.
 	hasThem := func(l *Link) bool {
-		return l.toVoter() && l.peer.Status().Commit >= head && (!r.isVoter() || l.site() != r.Self.Site || l.peer.Hops() == 0)
+		return l.ToVoter() && l.Peer.Status().Commit >= head && (!r.isVoter() || l.site() != r.Self.Site || l.Peer.Hops() == 0)
 	}
 	if r.links.findVoter(hasThem) != nil {
 		r.surplus = surplus{}
@@ -55,8 +55,8 @@ func (r *Replica) watchSurplus() {
 		return
 	}
 	for _, l := range r.links.open {
-		voter := l.toVoter() && l.session.Answered()
-		if voter || l.key.Role == wire.Camp && l.peer == r.router.Parent() && !r.router.Lost() {
+		voter := l.ToVoter() && l.Session.Answered()
+		if voter || l.Key.Role == wire.Camp && l.Peer == r.router.Parent() && !r.router.Lost() {
 			r.meetOtherLog("the voters", schema.Credential{ID: r.surplus.last.Sealer}, r.surplus.last.Commit+1)
 		}
 		if voter && !l.comparison.surplusShown {
@@ -74,7 +74,7 @@ func (r *Replica) surplusAlarm() string {
 	}
 	for _, l := range r.links.open {
 		if c := &l.comparison; c.beyond > r.db.head() && r.awake-c.beyondSince >= topology.BeaconEvery && r.voter.fed() {
-			return fmt.Sprintf(text, l.key.Name, c.beyond, r.db.head())
+			return fmt.Sprintf(text, l.Key.Name, c.beyond, r.db.head())
 		}
 	}
 	return ""

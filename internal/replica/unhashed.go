@@ -53,13 +53,13 @@ func (v *voter) askForHashes() {
 	leader, last := v.group.Leader(), min(v.unhashed[len(v.unhashed)-1], v.db.head())
 	for _, l := range v.links.voters {
 		// One that has yet to get these commits could not answer.
-		if s := l.peer.Status(); !l.inGroup() || l.askedForHashes == leader || !l.session.Answered() || s.Primary != leader || s.Commit < last {
+		if s := l.Peer.Status(); !l.InGroup() || l.askedForHashes == leader || !l.Session.Answered() || s.Primary != leader || s.Commit < last {
 			continue
 		}
 		l.askedForHashes = leader
 		v.unhashed = slices.DeleteFunc(v.unhashed, func(c bayou.CSN) bool { return !v.lacksHash(c) })
 		for some := range slices.Chunk(v.unhashed, wire.HashesMax) {
-			l.session.Send(wire.Hashes{Commits: slices.Clone(some)})
+			l.Session.Send(wire.Hashes{Commits: slices.Clone(some)})
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (v *voter) hearHashes(from *Link, m wire.Hashes) {
 		for _, c := range m.Commits {
 			m.Hashes = append(m.Hashes, v.hashAt(c))
 		}
-		from.session.Send(m)
+		from.Session.Send(m)
 		return
 	}
 	for i, c := range m.Commits {

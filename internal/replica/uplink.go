@@ -14,7 +14,7 @@ const (
 // takeTurn decides, as a link asks what to send, whether it is to trickle.
 func (r *Replica) takeTurn(l *Link) {
 	ls, room := r.links, max(r.fetchersMax, fetchersMin)
-	hungry := ls.unlisted.has(l) && l.peer.Status().Follow && l.session.Commit()+r.ReceiptLag < r.db.head()
+	hungry := ls.unlisted.has(l) && l.Peer.Status().Follow && l.Session.Commit()+r.ReceiptLag < r.db.head()
 	if !hungry || len(ls.fetching) > room {
 		ls.fetching.remove(l)
 	} else if len(ls.fetching) < room {

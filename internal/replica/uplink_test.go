@@ -32,12 +32,12 @@ func TestLoneReplicasTakeTurnsAtALongLogAndCampsDoNot(t *testing.T) {
 	}
 	fetch := func(l *Link) bayou.CSN {
 		g.sent(l)
-		return l.session.Commit()
+		return l.Session.Commit()
 	}
 	waiting := links[fetchersMin:][:3]
 	g.now += 2 * time.Second
 	if got := fetch(waiting[0]); got == 0 || got > bayou.BlockEntriesMax || fetch(links[len(links)-1]) != g.db.head() {
-		t.Errorf("a truck that waits has been sent %d commits, and the camp %d", got, links[len(links)-1].session.Commit())
+		t.Errorf("a truck that waits has been sent %d commits, and the camp %d", got, links[len(links)-1].Session.Commit())
 	}
 	g.drop(links[0])
 	fetch(links[1])

@@ -43,7 +43,7 @@ func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 			}
 		}
 		g.say(honest, wire.Status{Commit: g.db.head() + 1, Hops: topology.NoRoute})
-		if g.router.Source() != honest.peer || g.horizon() != g.db.head()+1 {
+		if g.router.Source() != honest.Peer || g.horizon() != g.db.head()+1 {
 			t.Errorf("%s: the source is %s, and the horizon %d", name, nameOf(g.router.Source()), g.horizon())
 		}
 	}
@@ -58,8 +58,8 @@ func TestALaptopThatDeliversIsKept(t *testing.T) {
 		g.say(hub, wire.Commits{Block: b})
 	}
 	g.passWithBeacons(2*falseRouteLasts, hub, g.db.head())
-	if hub.peer.BackedOff() || g.router.Source() != hub.peer || g.router.Parent() != hub.peer {
-		t.Errorf("backed off is %v, and it %s", hub.peer.BackedOff(), describeUpstream(g.router.Parent(), g.router.Source()))
+	if hub.Peer.BackedOff() || g.router.Source() != hub.Peer || g.router.Parent() != hub.Peer {
+		t.Errorf("backed off is %v, and it %s", hub.Peer.BackedOff(), describeUpstream(g.router.Parent(), g.router.Source()))
 	}
 }
 
@@ -69,7 +69,7 @@ func TestNoLaptopOutbidsTheServer(t *testing.T) {
 	honest := g.hear(server, wire.Status{Commit: 1, Hops: 2, Primary: "primary"})
 	g.pass(time.Second, func() {
 		g.say(liar, wire.Status{Commit: endless, Primary: g.now.String()})
-		if g.router.Parent() != honest.peer || g.router.Source() != honest.peer {
+		if g.router.Parent() != honest.Peer || g.router.Source() != honest.Peer {
 			t.Fatal("it", describeUpstream(g.router.Parent(), g.router.Source()))
 		}
 	})
@@ -87,7 +87,7 @@ func (g *rig) withOffice() {
 	g.members.learn(office)
 	g.beside = func() {
 		way, dialed := wire.Status{Hops: 1, Primary: office.Name}, slices.Contains(g.dialed(), office.Addr)
-		if l := g.links.named(office.Name, g.members.roster); l != nil && g.now-l.peer.HeardAt() >= 3*time.Second {
+		if l := g.links.named(office.Name, g.members.roster); l != nil && g.now-l.Peer.HeardAt() >= 3*time.Second {
 			g.say(l, way)
 		} else if l == nil && dialed {
 			g.reach(office, way)
@@ -115,7 +115,7 @@ func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
 		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
 		g.withOffice()
 		var bypassed time.Duration
-		for primary := newTestPrimary(); !liar.peer.BackedOff() && g.now < 2*excused; {
+		for primary := newTestPrimary(); !liar.Peer.BackedOff() && g.now < 2*excused; {
 			for range perSecond {
 				primary.Accept(fmt.Sprint("thief:", primary.Own().Seq), cancelBody, time.Unix(1e9, 0))
 			}
@@ -164,8 +164,8 @@ func TestAHubThatHidesCommitsIsFoundOut(t *testing.T) {
 		for g.now < falseRouteLasts+time.Second || !c.foundOut && g.now < 5*falseRouteLasts {
 			c.goesOn(g, hub)
 		}
-		if hub.peer.BackedOff() != c.foundOut {
-			t.Errorf("%s: backed off is %v after %v", name, hub.peer.BackedOff(), g.now)
+		if hub.Peer.BackedOff() != c.foundOut {
+			t.Errorf("%s: backed off is %v after %v", name, hub.Peer.BackedOff(), g.now)
 		}
 	}
 }
@@ -203,15 +203,15 @@ func (g *rig) amongLiars(d time.Duration, head bayou.CSN) (backedOff []string) {
 			claim.Beacon = g.beacon(0)
 		}
 		for _, l := range slices.Clone(g.links.open) {
-			if l.peer.BackedOff() && !slices.Contains(backedOff, l.key.Name) {
-				backedOff = append(backedOff, l.key.Name)
+			if l.Peer.BackedOff() && !slices.Contains(backedOff, l.Key.Name) {
+				backedOff = append(backedOff, l.Key.Name)
 			}
-			if !l.toVoter() {
+			if !l.ToVoter() {
 				g.say(l, claim)
-			} else if g.router.Parent() == l.peer {
+			} else if g.router.Parent() == l.Peer {
 				return append(backedOff, "and follows the office")
 			} else {
-				g.say(l, *l.peer.Status())
+				g.say(l, *l.Peer.Status())
 			}
 		}
 		g.step(Tick{})
@@ -308,8 +308,8 @@ func TestLaptopWhoseWritesDoNotCommitTriesAVoterThoughItsServerBringsBeacons(t *
 			g.reach(office, wire.Status{Hops: 1, Primary: office.Name})
 		}
 	}
-	if len(at) != 3 || at[0] < falseRouteLasts || at[0] > falseRouteLasts+2*time.Second || l.peer.BackedOff() {
-		t.Errorf("it dialed at %v, and backed off is %v", at, l.peer.BackedOff())
+	if len(at) != 3 || at[0] < falseRouteLasts || at[0] > falseRouteLasts+2*time.Second || l.Peer.BackedOff() {
+		t.Errorf("it dialed at %v, and backed off is %v", at, l.Peer.BackedOff())
 	}
 }
 
@@ -342,7 +342,7 @@ func TestAHubWithNoWayOutDoesNotKeepTheUplinkIdle(t *testing.T) {
 	if g.router.Parent() != nil {
 		t.Error("it didn't wait at all")
 	}
-	if g.pass(holdDownLasts, func() { g.say(hub, cutOff) }); g.router.Parent() != voter.peer {
+	if g.pass(holdDownLasts, func() { g.say(hub, cutOff) }); g.router.Parent() != voter.Peer {
 		t.Error("it still waits")
 	}
 }
@@ -402,7 +402,7 @@ func TestOnlyAnOutageThatALaptopSeesForItselfExcusesItsHub(t *testing.T) {
 		hub, way := g.reach(firstThief, allIsWell), wire.Status{Hops: 1, Primary: office.Name}
 		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
 		var kept time.Duration
-		for g.now < 10*time.Minute && !hub.peer.BackedOff() {
+		for g.now < 10*time.Minute && !hub.Peer.BackedOff() {
 			status := wire.Status{Hops: topology.NoRoute}
 			if g.now%(c.claims+c.reports) < c.claims {
 				status = allIsWell
@@ -417,19 +417,19 @@ func TestOnlyAnOutageThatALaptopSeesForItselfExcusesItsHub(t *testing.T) {
 				}
 			}
 			for _, l := range slices.Clone(g.links.open) {
-				if l.toVoter() && g.now%(3*s) == 0 {
+				if l.ToVoter() && g.now%(3*s) == 0 {
 					g.say(l, way)
 				}
 			}
-			if g.router.Parent() == hub.peer {
+			if g.router.Parent() == hub.Peer {
 				kept += planEvery
 			}
 			g.pass(planEvery, nil)
 		}
-		if cutOff := len(alive) == 0; hub.peer.BackedOff() == cutOff || !cutOff && kept > falseRouteLasts+s {
-			t.Errorf("%+v: the hub was the parent for %v, and backed off is %v", c, kept, hub.peer.BackedOff())
+		if cutOff := len(alive) == 0; hub.Peer.BackedOff() == cutOff || !cutOff && kept > falseRouteLasts+s {
+			t.Errorf("%+v: the hub was the parent for %v, and backed off is %v", c, kept, hub.Peer.BackedOff())
 		}
-		if g.pass(time.Minute, nil); len(alive) > 0 && !hub.peer.BackedOff() {
+		if g.pass(time.Minute, nil); len(alive) > 0 && !hub.Peer.BackedOff() {
 			t.Errorf("%+v: a later outage has ended the back-off", c)
 		}
 	}
@@ -449,8 +449,8 @@ func TestASlowLaptopDoesNotBlameItsSourceForItsOwnPace(t *testing.T) {
 			}
 			g.say(hub, wire.Commits{Block: b})
 		}
-		if hub.peer.BackedOff() != (slow == "source") {
-			t.Errorf("with a slow %s, backed off is %v", slow, hub.peer.BackedOff())
+		if hub.Peer.BackedOff() != (slow == "source") {
+			t.Errorf("with a slow %s, backed off is %v", slow, hub.Peer.BackedOff())
 		}
 	}
 }
@@ -479,18 +479,18 @@ func TestRealOutagesGiveAThiefNoMoreTime(t *testing.T) {
 				if l := g.dial(office); l != nil {
 					g.say(l, wire.Hello{Self: office}, way, wire.Have{})
 				}
-			case up && voter != nil && g.now-voter.peer.HeardAt() >= 3*s:
+			case up && voter != nil && g.now-voter.Peer.HeardAt() >= 3*s:
 				g.say(voter, way)
-			case voter != nil && g.now-voter.peer.HeardAt() >= 8*s:
+			case voter != nil && g.now-voter.Peer.HeardAt() >= 8*s:
 				g.drop(voter)
 			}
-			if at < c.spell && g.router.Parent() == hub.peer && !hub.peer.BackedOff() {
+			if at < c.spell && g.router.Parent() == hub.Peer && !hub.Peer.BackedOff() {
 				kept += planEvery
 			}
 			g.pass(planEvery, nil)
 		}
-		if kept > falseRouteLasts+s || !hub.peer.BackedOff() {
-			t.Errorf("%+v: he was trusted for %v while the link was up, and backed off is %v", c, kept, hub.peer.BackedOff())
+		if kept > falseRouteLasts+s || !hub.Peer.BackedOff() {
+			t.Errorf("%+v: he was trusted for %v while the link was up, and backed off is %v", c, kept, hub.Peer.BackedOff())
 		}
 	}
 }
@@ -512,7 +512,7 @@ func TestCommitsFromALaptopOrAServerDoNotStandForBeacons(t *testing.T) {
 			}
 			g.say(hub, wire.Commits{Block: b})
 		}
-		if !hub.peer.BackedOff() {
+		if !hub.Peer.BackedOff() {
 			t.Errorf("%+v: it has not been backed off", c)
 		}
 	}
@@ -534,8 +534,8 @@ func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
 			claim.Beacon = beacon
 		}
 		g.withOffice()
-		if g.pass(falseRouteLasts/4, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
-			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
+		if g.pass(falseRouteLasts/4, func() { g.say(hub, claim); g.say(voter, way) }); hub.Peer.BackedOff() == honest {
+			t.Errorf("honest is %v, and backed off is %v", honest, hub.Peer.BackedOff())
 		}
 	}
 }
@@ -556,8 +556,8 @@ func TestABeaconThatALaptopFetchesJustBeforeAPleaIsNoCreditToItsHub(t *testing.T
 			claim.Beacon = way.Beacon
 		}
 		g.withOffice()
-		if g.pass(falseRouteLasts-6*s, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
-			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
+		if g.pass(falseRouteLasts-6*s, func() { g.say(hub, claim); g.say(voter, way) }); hub.Peer.BackedOff() == honest {
+			t.Errorf("honest is %v, and backed off is %v", honest, hub.Peer.BackedOff())
 		}
 	}
 }
@@ -585,10 +585,10 @@ func TestALaptopKeepsASlowServerThatHasOnlyOneVoter(t *testing.T) {
 		g.say(up, wire.Commits{Block: b})
 		g.pass(time.Second, nil)
 	}
-	if voter.peer.BackedOff() {
+	if voter.Peer.BackedOff() {
 		t.Error("the server has backed off from its voter")
 	}
-	if up.peer.BackedOff() {
+	if up.Peer.BackedOff() {
 		t.Error("the laptop has backed off from its honest server, and will fetch the backlog itself")
 	}
 	if !hub.step(Writable{Link: down}).Send.Near || hub.step(Writable{Link: voter}).Send.Near {
@@ -606,7 +606,7 @@ func TestTheTimeThatALaptopSpendsOnHisCommitsDoesNotAddToASourcesFiveSeconds(t *
 		g.pass(time.Second/2, nil)
 		g.say(liar, wire.Commits{Block: b})
 	}
-	if !liar.peer.BackedOff() {
+	if !liar.Peer.BackedOff() {
 		t.Errorf("he is still trusted after %v", g.now)
 	}
 }
@@ -643,7 +643,7 @@ func TestALaptopThatReachesNoVoterLeavesAPleadingHubForANeighbourWithAWay(t *tes
 				if claims && !offered {
 					withheld += planEvery
 				}
-				if g.router.Parent() == hub.peer && !hub.peer.BackedOff() {
+				if g.router.Parent() == hub.Peer && !hub.Peer.BackedOff() {
 					kept += planEvery
 				}
 			}
@@ -665,7 +665,7 @@ func TestASpellThatBringsNoBeaconDoesNotUseUpAnHonestHubsTime(t *testing.T) {
 			says(claims, allIsWell)
 			says(10*s, wire.Status{Hops: topology.NoRoute})
 		}
-		if says(2*s, allIsWell); hub.peer.BackedOff() {
+		if says(2*s, allIsWell); hub.Peer.BackedOff() {
 			t.Errorf("with the first cut %v after a beacon, the hub has been backed off", sinceBeacon)
 		}
 	}
@@ -698,10 +698,10 @@ func getsPast(t *testing.T, spell time.Duration, claimsAWay bool) bool {
 		if voter == nil {
 			continue
 		}
-		switch quiet := g.now - voter.peer.HeardAt(); {
+		switch quiet := g.now - voter.Peer.HeardAt(); {
 		case quiet >= 8*time.Second:
 			g.drop(voter)
-		case up && !voter.peer.Greeted() && quiet >= trip:
+		case up && !voter.Peer.Greeted() && quiet >= trip:
 			g.say(voter, wire.Hello{Self: office}, way, wire.Have{})
 		case up && quiet >= 3*time.Second:
 			g.say(voter, way)
@@ -743,7 +743,7 @@ func TestNobodyHereIsBlamedForAnotherSitesUrgentWrite(t *testing.T) {
 		hub := laptop.reach(firstThief, allIsWell)
 		laptop.withOffice()
 		hold(laptop)
-		if laptop.passWithBeacons(2*falseRouteLasts, hub, 0); hub.peer.BackedOff() != c.owed {
+		if laptop.passWithBeacons(2*falseRouteLasts, hub, 0); hub.Peer.BackedOff() != c.owed {
 			t.Errorf("%+v: backed off is %t", c, !c.owed)
 		}
 		camp := install(t, server).switchOn()

@@ -183,7 +183,7 @@ func TestLaptopBelievesTheBeaconsOfRestoredVoters(t *testing.T) {
 		n.run(20 * time.Second)
 		laptop.must(n.force(n.hosts[0], ""))
 		for end := n.now + 90*time.Second; n.now < end; n.run(time.Second) {
-			if laptop.links.find(func(l *Link) bool { return l.peer.BackedOff() }) != nil {
+			if laptop.links.find(func(l *Link) bool { return l.Peer.BackedOff() }) != nil {
 				t.Fatalf("after restore %d, the laptop backs off from its server", round+1)
 			}
 		}
@@ -248,7 +248,7 @@ func TestStalledVoterNamesThoseThatTakeNoPart(t *testing.T) {
 	low.step(SpaceLeft(flush.Low))
 	old.step(SpaceLeft(flush.Low)) // which is all that the others see of a release that has been outgrown
 	n.run(3 * time.Second)
-	primary.links.toVoter(old.members.asVoter()).build = release.Build{Name: "0.0.7", Level: 1}
+	primary.links.toVoter(old.members.asVoter()).Build = release.Build{Name: "0.0.7", Level: 1}
 	why := primary.report().Status().Stalled
 	if !strings.Contains(why, low.name+" is low on disk") || !strings.Contains(why, old.name+" runs release 0.0.7, which is too old") {
 		t.Errorf("the status says %q", why)
@@ -331,7 +331,7 @@ func TestNewSeasonDoesNotStopTheReadsOfAReplicaThatIsBehind(t *testing.T) {
 		g.cfg.WasReady = wasReady
 		g.restart()
 		l := g.hear(server, wire.Status{Commit: 50_000, Hops: 2, Ready: true})
-		g.pass(3*time.Second, func() { g.say(l, *l.peer.Status()) })
+		g.pass(3*time.Second, func() { g.say(l, *l.Peer.Status()) })
 		if err := g.read(Session{}, Committed); (err == nil) != wasReady {
 			t.Errorf("it had served before: %t, and a read gets %v", wasReady, err)
 		}

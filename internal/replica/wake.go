@@ -31,7 +31,7 @@ func (w *wakeLists) touch(l *Link) {
 
 // await takes note of a link that has fallen idle.
 func (w *wakeLists) await(l *Link) {
-	if l.inSites && !l.waits && l.session.AwaitsCommit() {
+	if l.inSites && !l.waits && l.Session.AwaitsCommit() {
 		w.waiting, l.waits = append(w.waiting, l), true
 	}
 }
@@ -63,7 +63,7 @@ func (w *wakeLists) offer(last bayou.CSN) {
 func (r *Replica) wakeLinks(onlyQueued bool) {
 	now, w := r.Now(), &r.links.wakeLists
 	for _, l := range w.nearby {
-		if r.db.receipts.passOn(l); !onlyQueued || l.session.HasQueued() {
+		if r.db.receipts.passOn(l); !onlyQueued || l.Session.HasQueued() {
 			r.wake(l, now)
 		}
 	}
@@ -90,5 +90,5 @@ func (r *Replica) isDue(l *Link, now time.Duration) bool {
 	if l.handIn != nil {
 		return len(l.handIn.queue) > 0
 	}
-	return l.session.Due(now, r.termsFor(l, now))
+	return l.Session.Due(now, r.termsFor(l, now))
 }

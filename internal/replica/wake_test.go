@@ -45,7 +45,7 @@ func TestAVoterLooksAtItsSitesInTurnAndMissesNone(t *testing.T) {
 
 func TestASiteIsWokenAtOnceForAMessageOrForTheCommitThatItAwaits(t *testing.T) {
 	g, sites, woken := idleSites(t, 100, true)
-	g.call(func() { sites[70].session.Send(wire.Optional{}) })
+	g.call(func() { sites[70].Session.Send(wire.Optional{}) })
 	g.sent(sites[70])
 	g.now += proposeGap
 	g.submit(new(Session), Submission{ID: "desk:1", Body: cancelBody})
@@ -63,7 +63,7 @@ func TestAVotersUsualStepsLookAtNoMoreSitesWhenItHasMore(t *testing.T) {
 		g.step(Tick{})    // with the reviews that do look at all, once a second or less often
 		g.links.turn, g.links.wakeLists.turn = 0, 0
 		for _, l := range sites[inReach:] {
-			l.peer, l.session = nil, nil
+			l.Peer, l.Session = nil, nil
 		}
 
 		head := g.db.head()
@@ -73,7 +73,7 @@ func TestAVotersUsualStepsLookAtNoMoreSitesWhenItHasMore(t *testing.T) {
 			g.step(Tick{})
 			g.work()
 		}
-		truck := sites[0].peer.Member
+		truck := sites[0].Peer.Member
 		g.say(sites[1], wire.Status{Follow: true, Hops: 2})
 		g.sent(sites[1])
 		g.drop(sites[1])
