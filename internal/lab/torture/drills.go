@@ -259,7 +259,7 @@ func (d *drill) lostVoter() {
 	id := c.write(d.ctx, d.office, fillers(c, 1)...).Writes[0].ID
 	removed := false
 	for try := 0; try < tries && !removed && sleep(d.stop, 2*time.Second); try++ {
-		removed = d.askGroup(d.office, http.MethodDelete, "/v1/voters/"+lost.Name, url.Values{"lost": {"true"}})
+		removed = d.askGroup(d.office, http.MethodDelete, "/v1/voters/"+lost.Name, url.Values{"lost": {"true"}}, changeWait)
 	}
 	d.insist(c, d.office, history.Op{Kind: history.ReadResult, Key: id, Waited: true}, answerWait, "an administrator has declared the dead voter lost")
 	if removed {

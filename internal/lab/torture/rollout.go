@@ -102,7 +102,7 @@ func (r *rollout) raise() {
 	// The checker must know of every write that may be in the log, as it will stand there.
 	op := &history.Op{Replica: at.Name, Call: r.line.record.Now(), Kind: history.Upgrade, Aside: true}
 	op.Writes = []client.Write{{ID: id, Upgrade: &client.Upgrade{Level: before.LevelMax}}}
-	r.raised = r.askGroup(at, http.MethodPost, "/v1/upgrade", url.Values{"yes": {"true"}, "id": {id}})
+	r.raised = r.askGroup(at, http.MethodPost, "/v1/upgrade", url.Values{"yes": {"true"}, "id": {id}}, changeWait)
 	if r.line.record.Add(history.Event{Op: op}); r.raised {
 		r.note("raise the level", at.Name)
 		operator.do(r.ctx, at, &history.Op{Kind: history.ReadLog, Key: logRoute, After: before.Commit, Aside: true}, url.Values{})

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"emberline/client"
@@ -13,21 +16,27 @@ import (
 	"emberline/internal/lab/history"
 )
 
-const changeWait = 5 * time.Second
+const (
+	changeWait = 5 * time.Second
+	// forceAfter is how long commits stand still before an operator forces an election, and forceWait the time that gets.
+	forceAfter, forceWait = 5 * time.Second, 15 * time.Second
+)
 
 // askGroup puts a change to a voter, and reports whether it came about. Amid the other
 // faults a refusal or silence is no violation.
-func (a *attack) askGroup(at cluster.Replica, method, path string, query url.Values) (done bool) {
-	ctx, cancel := context.WithTimeout(a.ctx, changeWait+statusWait)
+func (a *attack) askGroup(at cluster.Replica, method, path string, query url.Values, wait time.Duration) (done bool) {
+	ctx, cancel := context.WithTimeout(a.ctx, wait+statusWait)
 	defer cancel()
-	query.Set("timeout", changeWait.String())
+	query.Set("timeout", wait.String())
 	path += "?" + query.Encode()
 	answer, err := a.line.exchange(ctx, method, at.URL+path, "", nil)
 	a.record(history.Remark, at.Name, fmt.Sprintf("%s %s: %d %v", method, path, answer.code, err))
 	return answer.code == http.StatusOK
 }
 
-func (a *attack) handOver() { a.askGroup(a.targets[0], http.MethodPost, "/v1/handover", url.Values{}) }
+func (a *attack) handOver() {
+	a.askGroup(a.targets[0], http.MethodPost, "/v1/handover", url.Values{}, changeWait)
+}
 
 // replace has a running voter removed, and starts it again as a new machine of the same name.
 func (a *attack) replace() {
@@ -36,8 +45,14 @@ func (a *attack) replace() {
 		return
 	}
 	others := slices.DeleteFunc(all("voter")(a), func(o cluster.Replica) bool { return o.Name == r.Name })
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	over := make(chan struct{})
+	defer close(over)
+	operator.Go(func() { a.endWaitsForCamps(others, over) })
+
 	for !a.stands(r, "removed") {
-		a.askGroup(others[a.rng.IntN(len(others))], http.MethodDelete, "/v1/voters/"+r.Name, url.Values{})
+		a.askGroup(others[a.rng.IntN(len(others))], http.MethodDelete, "/v1/voters/"+r.Name, url.Values{}, changeWait)
 		if !sleep(a.stop, pollEvery) {
 			return
 		}
@@ -45,6 +60,57 @@ func (a *attack) replace() {
 	a.linger()
 	a.kill(r.Name)
 	a.succeed(r)
+}
+
+// endWaitsForCamps does what the voters' status advises while a replacement is under way. The voters that remain may be
+// two offices, and after a crash those must wait for the camps, which the other faults can keep away for the rest of the run.
+func (a *attack) endWaitsForCamps(voters []cluster.Replica, over <-chan struct{}) {
+	var camps []string
+	for _, server := range all("camp")(a) {
+		camps = append(camps, server.Site)
+	}
+	advises := func(r cluster.Replica) bool { return advisesForce(a.line.status(a.ctx, r).Stalled, camps) }
+	commit, since := a.lookout.highest(), time.Now()
+	for sleep(over, pollEvery) {
+		if now := a.lookout.highest(); now > commit {
+			commit, since = now, time.Now()
+		}
+		// A wait that outlasts the faults on the camps' links is left for P7 to find.
+		if time.Since(since) >= forceAfter && a.anyClaimed(camps) && slices.ContainsFunc(voters, advises) {
+			a.force(voters, camps, over)
+			since = time.Now()
+		}
+	}
+}
+
+// force has the voters elect a primary without the camps. That takes longer than the faults leave them alone, so
+// it claims each voter as its fault ends, and keeps them until the replacement is over or forceWait has passed.
+//
+// It gives up only camps, so it is refused unless all those voters are in reach. Their disks are whole, since the
+// replacement counts as a lost one. So it may lose nothing, and the judge excuses nothing for it.
+func (a *attack) force(voters []cluster.Replica, camps []string, over <-chan struct{}) {
+	for _, r := range voters {
+		for !a.claim(r.Name) {
+			if !sleep(over, pollEvery) {
+				return
+			}
+		}
+		defer a.release(r.Name)
+	}
+	for end := time.Now().Add(forceWait); time.Now().Before(end) && sleep(over, pollEvery); {
+		if a.lookout.primary() == "" && a.askGroup(voters[0], http.MethodPost, "/v1/force-election", url.Values{"give_up": {strings.Join(camps, ",")}}, forceWait) {
+			a.log.Info("forced an election", "commit", a.lookout.highest())
+			a.forced.Add(1)
+		}
+	}
+}
+
+var forceCommand = regexp.MustCompile("waits until .* camp servers.*`emberline voters force --give-up ([^`]+)`")
+
+// advisesForce reports whether a voter says that it waits for the camps, and names a force that gives up nothing else.
+func advisesForce(stalled string, camps []string) bool {
+	command := forceCommand.FindStringSubmatch(stalled)
+	return command != nil && !slices.ContainsFunc(strings.Split(command[1], ","), func(site string) bool { return !slices.Contains(camps, site) })
 }
 
 // succeed starts a new machine in the place of a removed voter that is dead, and waits until it has its vote.
