@@ -44,7 +44,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - **Redo** is the number of times that each tentative write is run. A **blind** write is one that was made without a link.
 - A camp's **hub** is the replica that has its uplink: the server, or a laptop in its stead.
 
-Older entries use these words of the first core, which [the glossary](../docs/architecture.md#glossary) no longer has.
+Older entries use these words of the first core, which [the glossary](../docs/glossary.md) no longer has.
 
 | | |
 |-|-|
