@@ -1,6 +1,7 @@
 package bayou
 
 import (
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 )
@@ -23,7 +24,7 @@ const lotMin = 14
 func (c *chains) divide(writes []*Write, subject func(*Write) string) {
 	var firsts [2 * roundMax]struct{ hash, first uint32 }
 	for _, w := range writes {
-		state.Fetch(w.ID, w.Body)
+		prefetch.Texts(w.ID, w.Body)
 	}
 	for i, w := range writes {
 		hash := schema.NameHash(subject(w)) | 1

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
@@ -166,7 +167,7 @@ func (l *lane) guessLot(g *guesser) bool {
 	lot, coming := g.lots[number], make([]*Write, 0, state.ComingMax)
 	for _, i := range lot[:min(len(lot), state.ComingMax)] {
 		coming = append(coming, g.writes[i])
-		state.Fetch(g.writes[i].ID, g.writes[i].Body)
+		prefetch.Texts(g.writes[i].ID, g.writes[i].Body)
 	}
 	attempt(func() { l.rules.Expect(&l.Lane, coming) })
 	work, spent := 0, int(g.work.Load())

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 )
 
 // An arena hands out small blocks of memory that the garbage collector need not look at. They are cut from slabs,
@@ -86,7 +87,7 @@ func (a *arena) take(size int) address {
 	if at := a.free[grains]; at != 0 {
 		a.free[grains], a.spare = address(little.Uint32((*[4]byte)(a.pointer(at))[:])), a.spare-grains
 		if next := a.free[grains]; next != 0 {
-			prefetch(new(uintptr(a.pointer(next))), 1)
+			prefetch.Addresses([]uintptr{uintptr(a.pointer(next))})
 		}
 		return at
 	}

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 )
 
@@ -295,13 +296,13 @@ func (c *calendar) makeRoom(n, at int) {
 	}
 	const neighbours, spareMin = 1, 3
 	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
-	var lines [2*neighbours + 1][unsafe.Sizeof(leaf{}) / lineBytes]uintptr
+	var lines [2*neighbours + 1][unsafe.Sizeof(leaf{}) / prefetch.LineBytes]uintptr
 	for i, l := range c.leaves[from:to] {
 		for j := range lines[i] {
-			lines[i][j] = uintptr(unsafe.Pointer(l.leaf)) + uintptr(j*lineBytes)
+			lines[i][j] = uintptr(unsafe.Pointer(l.leaf)) + uintptr(j*prefetch.LineBytes)
 		}
 	}
-	prefetch(&lines[0][0], (to-from)*len(lines[0]))
+	prefetch.Addresses(unsafe.Slice(&lines[0][0], (to-from)*len(lines[0])))
 	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
 	for i := from; i < to; i++ {
 		words = append(words, c.leaves[i].leaf[:c.leaves[i].rank(vacant, size)]...)

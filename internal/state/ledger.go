@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 )
 
@@ -182,13 +183,13 @@ func (l *ledger) closeGaps() bool {
 // moveSome takes some pages and their annexes out of the retired slabs, in under a millisecond.
 func (l *ledger) moveSome() {
 	const pagesEach = 512
-	var q fetcher
+	var q prefetch.Batch
 	for end := max(l.unmoved-pagesEach, 0); l.unmoved > end; l.unmoved-- {
 		n := l.unmoved - 1
 		if l.fetchRows(&q, n-2); n > 0 {
 			l.fetchAnnexes(&q, n-1, l.keysWith(n-1, hasAnnex, hasAnnex))
 		}
-		q.send()
+		q.Send()
 		p, wide := &l.pages[n], l.chunks[n/pagesPerChunk].isWide(n)
 		if p.rows != 0 {
 			p.rows = l.arena.move(p.rows, p.size(wide))
@@ -208,7 +209,7 @@ func (l *ledger) moveSome() {
 
 func (l *ledger) shelve(number int, ids *idTable) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, binary.AppendUvarint(l.scratch[:0], l.chunks[number].lastBatch)
-	l.fetchDead(new(fetcher), number)
+	l.fetchDead(new(prefetch.Batch), number)
 	var last shelved
 	var e entry
 	for n := first; n < first+pagesPerChunk; n++ {

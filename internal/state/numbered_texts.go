@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 )
 
@@ -69,13 +70,13 @@ func (g *Glossary) appendText(b []byte, kind termKind, n term) []byte {
 
 // FetchTerms comes before all the commits are spelled out. A fleet has too many names for those to stay in the cache.
 func (n *Numbered) FetchTerms() {
-	var q fetcher
+	var q prefetch.Batch
 	spans := n.glossary.terms[resourceTerm]
 	for some := range slices.Chunk(n.slots, 128) {
 		for _, s := range some {
-			fetch(&q, &n.glossary.definitions[spans[s.resource]>>8-1])
+			prefetch.Start(&q, &n.glossary.definitions[spans[s.resource]>>8-1])
 		}
-		q.send()
+		q.Send()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 )
 
@@ -71,11 +72,11 @@ func (nr *Numberer) fetchFor(count int) {
 	if len(nr.glossary.definitions) > bytesEach*count {
 		return
 	}
-	var q fetcher
+	var q prefetch.Batch
 	for _, index := range &nr.numbers {
-		sendAll(&q, index)
+		prefetch.SendList(&q, index)
 	}
-	sendAll(&q, nr.glossary.definitions)
+	prefetch.SendList(&q, nr.glossary.definitions)
 }
 
 // term makes the reader fail if the text can't be one.

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"emberline/internal/mem"
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 )
 
@@ -48,12 +49,12 @@ func (f *follower) prepare(from int) {
 	for _, s := range f.places {
 		f.calendars[s.resource].fetchBounds(&f.ahead)
 	}
-	f.ahead.load()
+	f.ahead.Load()
 	for _, s := range f.places {
 		c := &f.calendars[s.resource]
 		c.hint = c.fetchLeaf(&f.ahead, s.start)
 	}
-	f.ahead.load()
+	f.ahead.Load()
 }
 
 func (f *follower) sortSteps(commits []numberedCommit) {
@@ -62,7 +63,7 @@ func (f *follower) sortSteps(commits []numberedCommit) {
 	for i := range commits {
 		c, s := &commits[i], b.step(uint8(i))
 		s.numberedCommit, s.usual, s.own, forms[i%preparedMax] = c, !c.has(formWhole), noKey, c.form
-		fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
+		prefetch.Start(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
 	with := func(form byte) (set stepSet) {
 		const each, gather = 0x0101010101010101, 0x0102040810204080
@@ -99,7 +100,7 @@ func (f *follower) fetchNames() {
 			ids.fetchPageOf(q, n-1, s.targetCounter, true)
 		}
 	}
-	q.load()
+	q.Load()
 }
 
 func (f *follower) fetchPages() {
@@ -112,11 +113,11 @@ func (f *follower) fetchPages() {
 	}
 	for i := range f.looseEdits.all {
 		if n, ok := ids.loose.fetchGroup(q, f.step(i).bookHash); ok {
-			fetchText(q, ids.loose.groups[n/pageSize].spellings)
+			prefetch.Text(q, ids.loose.groups[n/pageSize].spellings)
 			f.ledger.fetchPage(q, ids.loose.groups[n/pageSize].first)
 		}
 	}
-	q.load()
+	q.Load()
 }
 
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
@@ -150,7 +151,7 @@ func (f *follower) findKeys() {
 		}
 		last = f.steps[i].own
 	}
-	q.load()
+	q.Load()
 }
 
 // findSlots goes on from the edited bookings' rows to the first slots that they will release.
@@ -170,7 +171,7 @@ func (f *follower) findSlots() {
 	for _, s := range b.places {
 		f.fetchResource(q, s.resource)
 	}
-	q.load()
+	q.Load()
 }
 
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.
@@ -191,35 +192,35 @@ func (f *follower) fetchPuts() {
 		var n resourceNumber
 		if n, s.usual = f.resource(s.target); s.usual {
 			m := f.fleet.members[n]
-			fetchAll(&f.ahead, m)
-			fetchText(&f.ahead, m.Kind)
+			prefetch.Whole(&f.ahead, m)
+			prefetch.Text(&f.ahead, m.Kind)
 			if int(n) < len(f.deferred) && len(f.deferred[n]) > 0 {
-				fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
+				prefetch.Start(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
 			}
 		}
 	}
 }
 
 // fetchGroup returns the number of the first loose id with a hash.
-func (l *looseIDs) fetchGroup(q *fetcher, hash textHash) (uint32, bool) {
+func (l *looseIDs) fetchGroup(q *prefetch.Batch, hash textHash) (uint32, bool) {
 	for n := range l.candidates(hash) {
-		fetch(q, &l.groups[n/pageSize])
+		prefetch.Start(q, &l.groups[n/pageSize])
 		return n, true
 	}
 	return 0, false
 }
 
-func (d *dictionary[N]) fetchEntry(q *fetcher, hash textHash) {
+func (d *dictionary[N]) fetchEntry(q *prefetch.Batch, hash textHash) {
 	if len(d.index) > 0 {
-		fetch(q, &d.index[int(hash)&(len(d.index)-1)])
+		prefetch.Start(q, &d.index[int(hash)&(len(d.index)-1)])
 	}
 }
 
-// fetchText also returns the number that the text probably has.
-func (d *dictionary[N]) fetchText(q *fetcher, hash textHash) (N, bool) {
+// Text also returns the number that the text probably has.
+func (d *dictionary[N]) fetchText(q *prefetch.Batch, hash textHash) (N, bool) {
 	for i := int(hash); len(d.index) > 0; i++ {
 		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash {
-			fetchText(q, mem.Frozen(d.texts[e.start:e.end]))
+			prefetch.Text(q, mem.Frozen(d.texts[e.start:e.end]))
 			return N(e.number), true
 		} else if e.hash == 0 {
 			break
@@ -228,12 +229,12 @@ func (d *dictionary[N]) fetchText(q *fetcher, hash textHash) (N, bool) {
 	return 0, false
 }
 
-func (t *Tables) fetchResource(q *fetcher, n resourceNumber) {
-	fetch(q, &t.calendars[n])
-	fetch(q, &t.fleet.idHashes[n])
+func (t *Tables) fetchResource(q *prefetch.Batch, n resourceNumber) {
+	prefetch.Start(q, &t.calendars[n])
+	prefetch.Start(q, &t.fleet.idHashes[n])
 }
 
-func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
+func (t *idTable) fetchEntry(q *prefetch.Batch, l *idLookup) {
 	if l.counted {
 		t.clientNames.fetchEntry(q, l.hash)
 	} else {
@@ -241,60 +242,60 @@ func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
 	}
 }
 
-func (l *looseIDs) fetchEntry(q *fetcher, hash textHash) {
-	const entriesEach = lineBytes / int(unsafe.Sizeof(looseEntry{}))
+func (l *looseIDs) fetchEntry(q *prefetch.Batch, hash textHash) {
+	const entriesEach = prefetch.LineBytes / int(unsafe.Sizeof(looseEntry{}))
 	home := l.home(hash)
-	fetch(q, &l.index[home])
-	fetch(q, &l.index[min(home+entriesEach, len(l.index)-1)])
+	prefetch.Start(q, &l.index[home])
+	prefetch.Start(q, &l.index[min(home+entriesEach, len(l.index)-1)])
 }
 
-func (t *idTable) fetchClient(q *fetcher, l *idLookup) {
+func (t *idTable) fetchClient(q *prefetch.Batch, l *idLookup) {
 	if !l.counted {
 		t.loose.fetchGroup(q, l.hash)
 	} else if n, ok := t.clientNames.fetchText(q, l.hash); ok {
-		fetch(q, &t.clients[n])
+		prefetch.Start(q, &t.clients[n])
 	}
 }
 
 // fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
-func (t *idTable) fetchPage(q *fetcher, l *idLookup, early bool) {
+func (t *idTable) fetchPage(q *prefetch.Batch, l *idLookup, early bool) {
 	if l.hasPages {
 		t.fetchPageOf(q, l.number, l.counter, early)
 	}
 }
 
 // fetchPageOf also returns a key of the page that the counter is probably in, or noKey if that is not known yet.
-func (t *idTable) fetchPageOf(q *fetcher, client uint32, counter uint64, early bool) key {
+func (t *idTable) fetchPageOf(q *prefetch.Batch, client uint32, counter uint64, early bool) key {
 	c := &t.clients[client]
 	p := c.latest
 	if behind := int(c.latestNumber) - int(counter/pageSize); behind >= len(c.pages) {
 		return noKey
 	} else if behind > 0 && early {
-		fetch(q, &c.pages[len(c.pages)-1-behind])
+		prefetch.Start(q, &c.pages[len(c.pages)-1-behind])
 		return noKey
 	} else if behind > 0 {
 		p = c.pages[len(c.pages)-1-behind]
 	}
-	fetch(q, &t.pages[p])
+	prefetch.Start(q, &t.pages[p])
 	return key(p) * pageSize
 }
 
-func (l *ledger) fetchPage(q *fetcher, k key) {
+func (l *ledger) fetchPage(q *prefetch.Batch, k key) {
 	if int(k/pageSize) < len(l.pages) {
-		fetch(q, &l.pages[k/pageSize])
-		fetch(q, &l.chunks[k/chunkSize])
+		prefetch.Start(q, &l.pages[k/pageSize])
+		prefetch.Start(q, &l.chunks[k/chunkSize])
 	}
 }
 
-func (l *ledger) fetchRow(q *fetcher, k key) {
+func (l *ledger) fetchRow(q *prefetch.Batch, k key) {
 	if row, head := l.row(k); row != nil {
-		fetch(q, head)
-		q.line(unsafe.Add(unsafe.Pointer(row), rowBytes-1))
+		prefetch.Start(q, head)
+		q.Line(unsafe.Add(unsafe.Pointer(row), rowBytes-1))
 	}
 }
 
 // fetchAnnex also returns the first slot of an active booking.
-func (l *ledger) fetchAnnex(q *fetcher, k key) (slotRef, bool) {
+func (l *ledger) fetchAnnex(q *prefetch.Batch, k key) (slotRef, bool) {
 	var r record
 	if row, _ := l.row(k); row != nil {
 		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
@@ -304,34 +305,34 @@ func (l *ledger) fetchAnnex(q *fetcher, k key) (slotRef, bool) {
 	return r.firstSlot(), r.is(active)
 }
 
-func (l *ledger) fetchAnnexOf(q *fetcher, row *[rowBytes]byte) {
+func (l *ledger) fetchAnnexOf(q *prefetch.Batch, row *[rowBytes]byte) {
 	const usualBytes = 56
 	annex := l.arena.read(address(little.Uint32(row[8:]) &^ shortAnnex))
-	fetch(q, &annex[0])
-	fetch(q, &annex[min(usualBytes, len(annex)-1)])
+	prefetch.Start(q, &annex[0])
+	prefetch.Start(q, &annex[min(usualBytes, len(annex)-1)])
 }
 
 // fetchDead asks for what shelving a chunk will read.
-func (l *ledger) fetchDead(q *fetcher, chunk int) {
+func (l *ledger) fetchDead(q *prefetch.Batch, chunk int) {
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchRows(q, n)
 	}
-	q.load()
+	q.Load()
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchAnnexes(q, n, l.keysWith(n, known|active|hasAnnex, known|hasAnnex)&^l.pages[n].noticed)
 	}
-	q.load()
+	q.Load()
 }
 
 // fetchRows asks for the rows of a page, if there is such a page.
-func (l *ledger) fetchRows(q *fetcher, n int) {
+func (l *ledger) fetchRows(q *prefetch.Batch, n int) {
 	if n >= 0 && l.pages[n].rows != 0 {
-		fetchText(q, mem.Frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
+		prefetch.Text(q, mem.Frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
 	}
 }
 
 // fetchAnnexes asks for those of some keys of a page.
-func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
+func (l *ledger) fetchAnnexes(q *prefetch.Batch, n int, keys uint32) {
 	for ; keys != 0; keys &= keys - 1 {
 		row, _ := l.row(key(n*pageSize + bits.TrailingZeros32(keys)))
 		l.fetchAnnexOf(q, row)
@@ -339,19 +340,19 @@ func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
 }
 
 // fetchBounds is for a short list. A search of a long one touches few of its lines, and such a calendar is busy enough to be in the cache.
-func (c *calendar) fetchBounds(q *fetcher) {
+func (c *calendar) fetchBounds(q *prefetch.Batch) {
 	if n := uintptr(len(c.leaves)); n > 0 {
 		const size = unsafe.Sizeof(branch{})
-		q.four(uintptr(unsafe.Pointer(unsafe.SliceData(c.leaves))), n/3*size, (n-1-n/3)*size, (n-1)*size)
+		q.Four(uintptr(unsafe.Pointer(unsafe.SliceData(c.leaves))), n/3*size, (n-1-n/3)*size, (n-1)*size)
 	}
 }
 
 // fetchLeaf returns the number of the leaf.
-func (c *calendar) fetchLeaf(q *fetcher, m schema.Minute) (n uint32) {
+func (c *calendar) fetchLeaf(q *prefetch.Batch, m schema.Minute) (n uint32) {
 	if len(c.leaves) > 0 {
 		n = uint32(c.searchLeaves(m))
 		l := c.leaves[n].leaf
-		q.four(uintptr(unsafe.Pointer(l)), lineBytes, 2*lineBytes, 3*lineBytes)
+		q.Four(uintptr(unsafe.Pointer(l)), prefetch.LineBytes, 2*prefetch.LineBytes, 3*prefetch.LineBytes)
 	}
 	return n
 }

@@ -1,6 +1,9 @@
 package state
 
-import "emberline/internal/schema"
+import (
+	"emberline/internal/mem/prefetch"
+	"emberline/internal/schema"
+)
 
 // A Coming is what is known of a write that is about to be decided.
 type Coming struct {
@@ -37,7 +40,7 @@ func (o *Overlay) Expect(writes []Coming) { o.base.expect(writes, o.calendars) }
 
 // expect also takes the calendars of an overlay. Each pass takes one link for all the writes.
 func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
-	q, ids, resources := new(fetcher), t.names.ids, &t.fleet.numbers
+	q, ids, resources := new(prefetch.Batch), t.names.ids, &t.fleet.numbers
 	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
 		w := &writes[i]
@@ -53,30 +56,30 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 			resources.fetchEntry(q, slots[len(slots)-1].hash)
 		}
 	}
-	q.send()
+	q.Send()
 	for i := range own {
 		ids.fetchClient(q, &own[i])
 	}
-	q.send()
+	q.Send()
 	for i := range edits {
 		ids.fetchClient(q, &edits[i].idLookup)
 	}
 	known := slots[:0]
-	q.send()
+	q.Send()
 	for _, s := range slots {
 		var ok bool
 		if s.resource, ok = resources.fetchText(q, s.hash); ok {
 			known = t.fetchSlot(q, known, s)
 		}
 	}
-	q.send()
+	q.Send()
 	for i := range own {
 		ids.findClient(&own[i])
 		ids.fetchPage(q, &own[i], true)
 	}
 	known = t.fetchBookings(q, edits, known)
 	keys := make([]key, 0, ComingMax) // that the writes will get
-	q.send()
+	q.Send()
 	for i := range own {
 		if k, _ := ids.paged(&own[i], own[i].counter); k != noKey {
 			t.ledger.fetchPage(q, k)
@@ -85,44 +88,44 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	}
 	t.fetchCalendars(q, known)
 	fetchOwnCalendars(q, above, known)
-	q.send()
+	q.Send()
 	for _, k := range keys {
 		t.ledger.fetchRow(q, k)
 	}
-	q.send()
+	q.Send()
 }
 
-func (t *Tables) fetchSlot(q *fetcher, slots []comingSlot, s comingSlot) []comingSlot {
+func (t *Tables) fetchSlot(q *prefetch.Batch, slots []comingSlot, s comingSlot) []comingSlot {
 	t.fetchResource(q, s.resource)
-	fetch(q, &t.fleet.members[s.resource])
+	prefetch.Start(q, &t.fleet.members[s.resource])
 	return append(slots, s)
 }
 
 // fetchBookings goes on from their clients to their rows, and appends the slots that they hold.
-func (t *Tables) fetchBookings(q *fetcher, edits []comingID, slots []comingSlot) []comingSlot {
+func (t *Tables) fetchBookings(q *prefetch.Batch, edits []comingID, slots []comingSlot) []comingSlot {
 	ids := t.names.ids
-	q.send()
+	q.Send()
 	for i := range edits {
 		ids.findClient(&edits[i].idLookup)
 		ids.fetchPage(q, &edits[i].idLookup, true)
 	}
-	q.send()
+	q.Send()
 	for i := range edits {
 		ids.fetchPage(q, &edits[i].idLookup, false)
 	}
 	found := edits[:0]
-	q.send()
+	q.Send()
 	for _, e := range edits {
 		if e.key = ids.find(e.id); e.key != noKey {
 			t.ledger.fetchPage(q, e.key)
 			found = append(found, e)
 		}
 	}
-	q.send()
+	q.Send()
 	for i := range found {
 		t.ledger.fetchRow(q, found[i].key)
 	}
-	q.send()
+	q.Send()
 	for i := range found {
 		if held, ok := t.ledger.fetchAnnex(q, found[i].key); ok {
 			slots = t.fetchSlot(q, slots, comingSlot{resource: held.resource, start: held.start})
@@ -131,33 +134,33 @@ func (t *Tables) fetchBookings(q *fetcher, edits []comingID, slots []comingSlot)
 	return slots
 }
 
-func (t *Tables) fetchCalendars(q *fetcher, slots []comingSlot) {
-	q.send()
+func (t *Tables) fetchCalendars(q *prefetch.Batch, slots []comingSlot) {
+	q.Send()
 	for _, s := range slots {
 		t.calendars[s.resource].fetchBounds(q)
-		fetchAll(q, t.fleet.members[s.resource])
+		prefetch.Whole(q, t.fleet.members[s.resource])
 	}
-	q.send()
+	q.Send()
 	for _, s := range slots {
 		t.calendars[s.resource].fetchLeaf(q, s.start)
-		fetchText(q, t.fleet.members[s.resource].ID)
+		prefetch.Text(q, t.fleet.members[s.resource].ID)
 	}
 }
 
 // fetchOwnCalendars uses the slots up.
-func fetchOwnCalendars(q *fetcher, calendars []*ownCalendar, slots []comingSlot) {
+func fetchOwnCalendars(q *prefetch.Batch, calendars []*ownCalendar, slots []comingSlot) {
 	used := slots[:0]
 	for _, s := range slots {
 		if int(s.resource) < len(calendars) && calendars[s.resource] != nil {
-			fetchAll(q, calendars[s.resource])
+			prefetch.Whole(q, calendars[s.resource])
 			used = append(used, s)
 		}
 	}
-	q.send()
+	q.Send()
 	for _, s := range used {
 		calendars[s.resource].fetchBounds(q)
 	}
-	q.send()
+	q.Send()
 	for _, s := range used {
 		calendars[s.resource].fetchLeaf(q, s.start)
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 )
@@ -124,8 +125,8 @@ func (r *Round) IsSpent() bool { return r.drift.everything }
 
 // Expect fetches a guess from the cache of the core that has made it.
 func (r *Round) Expect(g *Guess) {
-	fetchList(&r.follower.ahead, g.touches)
-	fetchList(&r.follower.ahead, g.areas)
+	prefetch.List(&r.follower.ahead, g.touches)
+	prefetch.List(&r.follower.ahead, g.areas)
 }
 
 // Apply is Tables.Apply for the ith result, if that is known to be right. All the writes before it must have been applied, in either way.

@@ -1,6 +1,6 @@
 //go:build !amd64 && !arm64
 
-package state
+package prefetch
 
 func prefetch(*uintptr, int) {}
 

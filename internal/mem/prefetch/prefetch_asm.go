@@ -1,6 +1,6 @@
 //go:build amd64 || arm64
 
-package state
+package prefetch
 
 // prefetch gives one or more addresses to the processor's instruction, which Go offers only to its own runtime.
 //
