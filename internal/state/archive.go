@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/tape"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -154,15 +155,15 @@ func (s *sketch) has(id string) Likelihood {
 	return Maybe
 }
 
-func (t *tape) season(s *Tables) {
-	word(t, &s.season.Before)
-	t.long(&s.season.Commit)
-	t.text(&s.season.ID)
-	t.long(&s.forgotten.commit)
+func transferSeason(t *tape.Tape, s *Tables) {
+	tape.Word(t, &s.season.Before)
+	t.Long(&s.season.Commit)
+	t.Text(&s.season.ID)
+	t.Long(&s.forgotten.commit)
 	filter := s.forgotten.filter
-	if t.text(&filter); filter != "" && len(filter) != filterBits/8 {
-		t.fail()
-	} else if t.loading {
+	if t.Text(&filter); filter != "" && len(filter) != filterBits/8 {
+		t.Fail()
+	} else if t.Loading() {
 		s.forgotten.setFilter(filter)
 	}
 	var runs []byte
@@ -171,7 +172,7 @@ func (t *tape) season(s *Tables) {
 		runs, at = binary.AppendUvarint(binary.AppendUvarint(runs, r.first-at), r.last-r.first), r.last
 	}
 	row := string(runs)
-	if t.text(&row); !t.loading {
+	if t.Text(&row); !t.Loading() {
 		return
 	}
 	in := schema.ReadRow(row)
@@ -181,6 +182,6 @@ func (t *tape) season(s *Tables) {
 		s.forgotten.runs = append(s.forgotten.runs, numberRun{first, at})
 	}
 	if !in.Done() {
-		t.fail()
+		t.Fail()
 	}
 }

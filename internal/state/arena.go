@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
+	"emberline/internal/state/tape"
 )
 
 // An arena hands out small blocks of memory that the garbage collector need not look at. They are cut from slabs,
@@ -152,25 +153,25 @@ func (a *arena) dropRetired() {
 	}
 }
 
-func (t *tape) arena(a *arena) {
-	list(t, &a.slabs, func(s **slab) {
+func transferArena(t *tape.Tape, a *arena) {
+	tape.List(t, &a.slabs, func(s **slab) {
 		var contents []byte
 		if *s != nil {
 			contents = (*s)[:]
 		}
-		if t.bytes(&contents); t.loading && len(contents) == slabBytes {
+		if t.Bytes(&contents); t.Loading() && len(contents) == slabBytes {
 			*s = (*slab)(contents)
 		}
 	})
-	list(t, &a.states, func(s *slabState) { t.flag(&s.retired) })
-	word(t, &a.top)
+	tape.List(t, &a.states, func(s *slabState) { t.Flag(&s.retired) })
+	tape.Word(t, &a.top)
 	for _, n := range [...]*int{&a.inUse, &a.left, &a.spare} {
-		word(t, n)
+		tape.Word(t, n)
 	}
 	for grains := range a.free {
-		word(t, &a.free[grains])
+		tape.Word(t, &a.free[grains])
 	}
-	for n := 0; n < len(a.states) && t.loading; n++ {
+	for n := 0; n < len(a.states) && t.Loading(); n++ {
 		a.states[n].owned = true
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/tape"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -122,12 +123,12 @@ func (o *Overlay) noteTurnedAway(c *change, at Known) {
 	o.onUndo(func() { delete(o.turnedAway, k) })
 }
 
-func (t *tape) byHash(m map[uint64]uint32) {
+func transferByHash(t *tape.Tape, m map[uint64]uint32) {
 	hashes := slices.Sorted(maps.Keys(m))
-	list(t, &hashes, func(hash *uint64) {
+	tape.List(t, &hashes, func(hash *uint64) {
 		value := m[*hash]
-		t.long(hash)
-		if word(t, &value); t.loading {
+		t.Long(hash)
+		if tape.Word(t, &value); t.Loading() {
 			m[*hash] = value
 		}
 	})

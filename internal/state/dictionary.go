@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/mem"
+	"emberline/internal/state/tape"
 )
 
 // A dictionary numbers texts from zero, in the order of adding. Unlike a map it has no pointer for each text,
@@ -92,15 +93,15 @@ func (d *dictionary[N]) removeLast() {
 	d.texts, d.ends = slices.Clip(d.texts[:d.start(n)]), d.ends[:n]
 }
 
-func texts[N ~uint32](t *tape, d *dictionary[N]) {
-	for n := range t.count(d.len(), 4) {
+func texts[N ~uint32](t *tape.Tape, d *dictionary[N]) {
+	for n := range t.Count(d.len(), 4) {
 		var text string
-		if !t.loading {
+		if !t.Loading() {
 			text = d.text(N(n))
 		}
-		if t.text(&text); t.loading && d.intern(text) != N(n) {
-			t.fail()
+		if t.Text(&text); t.Loading() && d.intern(text) != N(n) {
+			t.Fail()
 		}
 	}
-	t.spill()
+	t.Flush()
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/tape"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -174,17 +175,17 @@ func (v *view) HoldsOn(resource string, w schema.Window) []*Hold {
 	return v.held
 }
 
-func (t *tape) holds(s *Tables) {
-	list(t, &s.former, func(h *FormerHold) {
-		t.text(&h.ID)
-		t.text(&h.Site)
-		t.text(&h.Secret)
-		t.long(&h.Opened)
+func transferHolds(t *tape.Tape, s *Tables) {
+	tape.List(t, &s.former, func(h *FormerHold) {
+		t.Text(&h.ID)
+		t.Text(&h.Site)
+		t.Text(&h.Secret)
+		t.Long(&h.Opened)
 	})
 	all := s.holds.all()
-	list(t, &all, func(row **Hold) {
+	tape.List(t, &all, func(row **Hold) {
 		var h Hold
-		if !t.loading {
+		if !t.Loading() {
 			h = **row
 		}
 		terms := schema.AppendFlag(schema.AppendHoldTerms(nil, &h.HoldTerms), h.InForce)
@@ -196,11 +197,11 @@ func (t *tape) holds(s *Tables) {
 		}
 		fields := string(terms)
 		for _, text := range [...]*string{&fields, &h.Version, &h.By, &h.Note, &h.Secret} {
-			t.text(text)
+			t.Text(text)
 		}
-		t.long(&h.Opened)
-		t.long(&h.Engaged)
-		if list(t, &h.Yields, t.text); !t.loading {
+		t.Long(&h.Opened)
+		t.Long(&h.Engaged)
+		if tape.List(t, &h.Yields, t.Text); !t.Loading() {
 			return
 		}
 		in := schema.ReadRow(fields)
@@ -213,7 +214,7 @@ func (t *tape) holds(s *Tables) {
 		if in.Done() && s.hasAll(h.Resources) {
 			s.setHold(&h, true)
 		} else {
-			t.fail()
+			t.Fail()
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/tape"
 )
 
 // Fields come in every width and at both ends of their range, and parts of every length come and go.
@@ -87,11 +87,11 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 
 func throughTape(t *testing.T, l *ledger) ledger {
 	var file bytes.Buffer
-	out := &tape{out: bufio.NewWriter(&file)}
-	out.ledger(l)
-	expect.Equal(t, "error", out.out.Flush(), nil)
+	out := tape.NewWriter(&file)
+	transferLedger(out, l)
+	expect.Equal(t, "error", out.Close(), nil)
 	loaded := ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}
-	(&tape{in: &io.LimitedReader{R: &file, N: int64(file.Len())}, loading: true}).ledger(&loaded)
+	transferLedger(tape.NewReader(&io.LimitedReader{R: &file, N: int64(file.Len())}), &loaded)
 	return loaded
 }
 

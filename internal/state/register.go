@@ -12,6 +12,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/tape"
 )
 
 // The register has what an agency says of its own work: its incidents and its duty limits. These rows are few and seldom
@@ -241,11 +242,11 @@ func (t *Tables) restoreEntry(row string) bool {
 	return true
 }
 
-func (t *tape) entries(s *Tables) {
+func transferEntries(t *tape.Tape, s *Tables) {
 	rows := s.entryRows()
-	list(t, &rows, func(row *string) {
-		if t.text(row); t.loading && !s.restoreEntry(*row) {
-			t.fail()
+	tape.List(t, &rows, func(row *string) {
+		if t.Text(row); t.Loading() && !s.restoreEntry(*row) {
+			t.Fail()
 		}
 	})
 }

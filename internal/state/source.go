@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/tape"
 )
 
 // A source says where an answer was given and to whom. Millions of answers have a few thousand sources.
@@ -66,12 +67,12 @@ func appendSource(b []byte, stream uint64, s *schema.Credentials) []byte {
 	return b
 }
 
-func (t *tape) sources(table *sourceTable) {
+func transferSources(t *tape.Tape, table *sourceTable) {
 	all := table.list
-	list(t, &all, func(s *source) {
-		t.long(&s.stream)
+	tape.List(t, &all, func(s *source) {
+		t.Long(&s.stream)
 		row := string(schema.AppendCredentials(nil, s.Credentials))
-		if t.text(&row); t.loading {
+		if t.Text(&row); t.Loading() {
 			table.intern(source{s.stream, new(schema.ReadRow(row)).Credentials()})
 		}
 	})

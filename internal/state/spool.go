@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/state/tape"
+)
 
 // A spool is a list of short rows that only grows, and lies on the shelf in batches. Appending to it
 // costs a commit a few nanoseconds and no memory. Whoever reads it builds an index of the batches.
@@ -28,15 +32,15 @@ func (s *spool) agrees(indexed []uint64) bool {
 	return n == 0 || s.batches[n-1] == indexed[n-1]
 }
 
-func (t *tape) spool(s *spool, shelf Shelf) {
-	list(t, &s.batches, func(place *uint64) {
+func transferSpool(t *tape.Tape, s *spool, shelf Shelf) {
+	tape.List(t, &s.batches, func(place *uint64) {
 		var rows string
-		if !t.loading {
+		if !t.Loading() {
 			rows = shelf.Get(*place)
 		}
-		if t.text(&rows); t.loading && !t.failed {
+		if t.Text(&rows); t.Loading() && !t.Failed() {
 			*place = shelf.Put([]byte(rows))
 		}
 	})
-	t.bytes(&s.open)
+	t.Bytes(&s.open)
 }

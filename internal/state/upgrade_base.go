@@ -1,6 +1,9 @@
 package state
 
-import "emberline/internal/schema"
+import (
+	"emberline/internal/schema"
+	"emberline/internal/state/tape"
+)
 
 // A base of rules level 2 is signed too, and a replica keeps it until the next archive. This file reads its rows.
 
@@ -10,16 +13,16 @@ const (
 	oldRowRecord = 1
 )
 
-// oldFences reads the fences in the head of a base. It needs the passed positions to have been loaded.
-func (t *tape) oldFences(s *Tables) {
-	for range t.count(0, 4) {
+// transferOldFences reads the fences in the head of a base. It needs the passed positions to have been loaded.
+func transferOldFences(t *tape.Tape, s *Tables) {
+	for range t.Count(0, 4) {
 		var f schema.Fence
 		var by, id string
-		t.text(&by)
-		word(t, &f.Target.Table)
-		t.text(&f.Target.ID)
-		t.text(&id)
-		if list(t, &f.UpTo, func(p *schema.Position) { t.long(&p.Stream); t.long(&p.Seq) }); !t.failed {
+		t.Text(&by)
+		tape.Word(t, &f.Target.Table)
+		t.Text(&f.Target.ID)
+		t.Text(&id)
+		if tape.List(t, &f.UpTo, func(p *schema.Position) { t.Long(&p.Stream); t.Long(&p.Seq) }); !t.Failed() {
 			s.upgradeFence(&f, by, id)
 		}
 	}
