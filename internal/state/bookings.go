@@ -29,7 +29,7 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 		s.resources = map[resourceNumber]bool{}
 	}
 	for _, id := range f.Resources {
-		if n, ok := v.fleet.numbers.find(id); ok {
+		if n, ok := v.fleet.numbers.Find(id); ok {
 			s.resources[n] = true
 		}
 	}

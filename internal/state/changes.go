@@ -282,7 +282,7 @@ func (v *view) spell(found finding) Change {
 // Only open time counts, since a replica with a base can't say who has the rest, and all must list the same.
 func (v *view) blame(found finding, c *Change) string {
 	for _, s := range c.Was {
-		n, ok := v.fleet.numbers.find(s.Resource)
+		n, ok := v.fleet.numbers.Find(s.Resource)
 		switch {
 		case !ok:
 		case c.Cause == schema.CauseHeld, schema.CauseDiverted <= c.Cause && c.Cause <= schema.CauseUnfounded:

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 	"emberline/internal/state/tape"
 )
 
@@ -51,7 +52,7 @@ func transferTables(t *tape.Tape, s *Tables) {
 	transferSeason(t, s)
 	transferIDs(t, s.names.ids)
 	transferLedger(t, &s.ledger)
-	texts(t, &s.names.owners.names)
+	intern.Transfer(t, &s.names.owners.names)
 	transferRevocations(t, &s.revoked)
 	transferPassed(t, s.passed)
 	t.Long(&s.head)
@@ -90,7 +91,7 @@ func transferIDs(t *tape.Tape, ids *idTable) {
 		tape.List(t, &c.pages, func(p *uint32) { tape.Word(t, p) })
 	})
 	tape.Word(t, &ids.loosePage)
-	texts(t, &ids.clientNames)
+	intern.Transfer(t, &ids.clientNames)
 
 	transferLoose(t, &ids.loose)
 }
@@ -105,7 +106,7 @@ func transferLoose(t *tape.Tape, l *looseIDs) {
 		if tape.Word(t, &dropped); t.Loading() {
 			g.spellings = whole
 			for _, spelling := range spellingsIn(whole, 0) {
-				l.enter(spelling, hashText(spelling))
+				l.enter(spelling, intern.HashOf(spelling))
 			}
 			l.drop(group, dropped)
 		}
@@ -194,7 +195,7 @@ func transferResource(t *tape.Tape, s *Tables, n int) {
 	t.Text(&row)
 	in := schema.ReadRow(row)
 	in.Resource(&r)
-	if _, twice := f.numbers.find(r.ID); in.Failed() || twice {
+	if _, twice := f.numbers.Find(r.ID); in.Failed() || twice {
 		t.Fail()
 		return
 	}

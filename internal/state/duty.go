@@ -21,7 +21,7 @@ func (l *Limit) String() string {
 
 // LimitsOn implements Reader.
 func (v *view) LimitsOn(limits []*Limit, resource string) []*Limit {
-	n, ok := v.fleet.numbers.find(resource)
+	n, ok := v.fleet.numbers.Find(resource)
 	if !ok {
 		return limits
 	}
@@ -37,7 +37,7 @@ func (v *view) LimitsOn(limits []*Limit, resource string) []*Limit {
 
 // Booked implements Reader.
 func (v *view) Booked(times []schema.Window, resource string, w schema.Window, except string, also []string) []schema.Window {
-	n, ok := v.fleet.numbers.find(resource)
+	n, ok := v.fleet.numbers.Find(resource)
 	if !ok {
 		return times
 	}

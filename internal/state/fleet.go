@@ -9,6 +9,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/intern"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -46,7 +47,7 @@ type fleet struct {
 	left    []place
 	hasLeft []uint32 // by number, 1 + its index in left
 
-	numbers   dictionary[resourceNumber]
+	numbers   intern.Table[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
 	byID      []resourceNumber
 	idHashes  []uint64 // by number
@@ -101,7 +102,7 @@ func (m *member) place(n resourceNumber) place { return place{m.vector, n, m.tag
 
 // number needs a resource that is in the fleet.
 func (f *fleet) number(id string) resourceNumber {
-	n, _ := f.numbers.find(id)
+	n, _ := f.numbers.Find(id)
 	return n
 }
 
@@ -117,7 +118,7 @@ func (f *fleet) put(m *member) (old *member) {
 	n := m.likely
 	if int(n) >= len(f.members) || f.members[n].ID != m.ID {
 		var ok bool
-		if n, ok = f.numbers.find(m.ID); !ok {
+		if n, ok = f.numbers.Find(m.ID); !ok {
 			f.add(m)
 			return nil
 		}
@@ -155,7 +156,7 @@ func (f *fleet) followMove(n resourceNumber) {
 
 func (f *fleet) ownIDs() {
 	if !f.ownsIDs {
-		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
+		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.Clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
 		f.idHashes = slices.Clone(f.idHashes)
 	}
 }
@@ -166,7 +167,7 @@ func (f *fleet) add(m *member) {
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
 	f.members, f.idHashes = append(f.members, m), append(f.idHashes[:n], xxhash.Sum64String(m.ID))
-	f.numbers.intern(m.ID)
+	f.numbers.Intern(m.ID)
 	f.addSpelling(n)
 	f.list(n)
 }
@@ -177,7 +178,7 @@ func (f *fleet) removeLast() {
 	f.unlist(n)
 	rank, _ := f.rank(f.members[n].ID)
 	f.byID = slices.Delete(f.byID, rank, rank+1)
-	f.numbers.removeLast()
+	f.numbers.RemoveLast()
 	f.removeSpelling(n)
 	f.members = f.members[:n]
 }
@@ -233,7 +234,7 @@ func (t *tagListTable) intern(tags []string) tagList {
 
 // putResource carries out the put of the write with an id.
 func (v *view) putResource(r *schema.Resource, id, by string) {
-	n, ok := v.fleet.numbers.find(r.ID)
+	n, ok := v.fleet.numbers.Find(r.ID)
 	v.putResourceAt(n, ok, r, id, by)
 }
 

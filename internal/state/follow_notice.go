@@ -118,14 +118,14 @@ func (f *follower) readSource(in *schema.RowReader) sourceNumber {
 	in.Text()
 	in.Text()
 	text, m := in.Span(from, in.Offset()), f.meanings
-	if n, ok := m.spelledSources.find(text); ok {
+	if n, ok := m.spelledSources.Find(text); ok {
 		return m.sourcesSpelled[n]
 	}
 	given := whole.Credentials()
 	if in.Require(!whole.Failed() && whole.Offset() == in.Offset()); in.Failed() {
 		return 0
 	}
-	m.spelledSources.intern(text)
+	m.spelledSources.Intern(text)
 	m.sourcesSpelled = append(m.sourcesSpelled, f.names.sources.intern(source{stream, given}))
 	return m.sourcesSpelled[len(m.sourcesSpelled)-1]
 }

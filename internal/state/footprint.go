@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/intern"
 )
 
 // A Footprint is what one step of an overlay has read and changed. Its write would get the same result again for as long as
@@ -112,7 +113,7 @@ func (ts *Touches) addKey(k key) {
 
 func (ts *Touches) name(name string) {
 	if ts != nil {
-		ts.add(touch{kind: ofName, number: uint32(hashText(name))})
+		ts.add(touch{kind: ofName, number: uint32(intern.HashOf(name))})
 	}
 }
 
@@ -162,7 +163,7 @@ func (ts *Touches) put(f *fleet, m *member) {
 	if ts == nil {
 		return
 	}
-	if n, ok := f.numbers.find(m.ID); !ok {
+	if n, ok := f.numbers.Find(m.ID); !ok {
 		ts.all()
 	} else if ts.place(n); !m.onlyMoves(f.members[n]) {
 		ts.service(n)

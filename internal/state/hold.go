@@ -147,7 +147,7 @@ func (v *view) refer(h *Hold, change func([]holdRef) []holdRef) {
 
 func (v *view) hasAll(resources []string) bool {
 	return !slices.ContainsFunc(resources, func(id string) bool {
-		_, ok := v.fleet.numbers.find(id)
+		_, ok := v.fleet.numbers.Find(id)
 		return !ok
 	})
 }
@@ -164,7 +164,7 @@ func (v *view) HoldCount() int { return v.holds.count }
 // HoldsOn implements Reader.
 func (v *view) HoldsOn(resource string, w schema.Window) []*Hold {
 	v.held = v.held[:0]
-	if n, ok := v.fleet.numbers.find(resource); ok {
+	if n, ok := v.fleet.numbers.Find(resource); ok {
 		for _, ref := range v.fleet.members[n].holds {
 			if ref.Overlaps(w) {
 				v.held = append(v.held, v.holds.get(ref.id))

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // A key stands for a write's id. Keys are dense, so they index arrays. They differ from
@@ -25,7 +26,7 @@ const noKey key = math.MaxUint32
 type idTable struct {
 	pages       []page
 	clients     []client
-	clientNames dictionary[uint32]
+	clientNames intern.Table[uint32]
 
 	loose     looseIDs
 	loosePage uint32 // the one being filled
@@ -55,7 +56,7 @@ func newIDTable(shelf Shelf) *idTable {
 
 func (t *idTable) clone() *idTable {
 	c := *t
-	c.pages, c.clients, c.clientNames = slices.Clone(t.pages), slices.Clone(t.clients), t.clientNames.clone()
+	c.pages, c.clients, c.clientNames = slices.Clone(t.pages), slices.Clone(t.clients), t.clientNames.Clone()
 	for i := range c.clients {
 		c.clients[i].pages = slices.Clone(c.clients[i].pages)
 	}
@@ -70,23 +71,23 @@ func (t *idTable) count() int { return len(t.pages) * pageSize }
 type idLookup struct {
 	id, client        string
 	counter           uint64
-	hash              textHash // of the client, or without a counter of the spelling
-	number            uint32   // of the client, if it has pages
+	hash              intern.Hash // of the client, or without a counter of the spelling
+	number            uint32      // of the client, if it has pages
 	counted, hasPages bool
 }
 
 func (l *idLookup) begin(id string) {
 	l.id = id
 	if l.client, l.counter, l.counted = schema.SplitID(id); l.counted {
-		l.hash = hashText(l.client)
+		l.hash = intern.HashOf(l.client)
 	} else {
-		l.hash = hashText(mem.Frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
+		l.hash = intern.HashOf(mem.Frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
 	}
 }
 
 func (t *idTable) findClient(l *idLookup) {
 	if l.hasPages = false; l.counted {
-		l.number, l.hasPages = t.clientNames.findHashed(l.client, l.hash)
+		l.number, l.hasPages = t.clientNames.FindHashed(l.client, l.hash)
 	}
 }
 
@@ -131,7 +132,7 @@ func (t *idTable) rank(c *client, number uint32) (int, bool) {
 // find returns the key of id, or noKey.
 func (t *idTable) find(id string) key {
 	if client, counter, ok := schema.SplitID(id); ok {
-		l := idLookup{client: client, hash: hashText(client), counted: true}
+		l := idLookup{client: client, hash: intern.HashOf(client), counted: true}
 		t.findClient(&l)
 		if k, used := t.paged(&l, counter); used {
 			return k
@@ -148,7 +149,7 @@ func (t *idTable) intern(id string) key {
 		if k := t.find(id); k != noKey {
 			return k
 		}
-		panic(errShared)
+		panic(intern.ErrShared)
 	}
 	var l idLookup
 	l.begin(id)
@@ -191,14 +192,14 @@ func (t *idTable) seemsToFollow(l *idLookup) bool {
 	} else if _, used := t.paged(l, l.counter-1); used {
 		return true
 	}
-	for range t.loose.candidates(hashText(otherMark + schema.JoinID(l.client, l.counter-1))) {
+	for range t.loose.candidates(intern.HashOf(otherMark + schema.JoinID(l.client, l.counter-1))) {
 		return true
 	}
 	return false
 }
 
 func (t *idTable) openPage(name string, counter uint64) key {
-	n := t.clientNames.intern(name)
+	n := t.clientNames.Intern(name)
 	if int(n) == len(t.clients) {
 		t.clients = append(t.clients, client{})
 	}
@@ -213,11 +214,11 @@ func (t *idTable) openPage(name string, counter uint64) key {
 
 func (t *idTable) internLoose(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return t.internSpelled(spelling, hashText(mem.Frozen(spelling)))
+	return t.internSpelled(spelling, intern.HashOf(mem.Frozen(spelling)))
 }
 
 // internSpelled is for an id that has no counter, or no page for it.
-func (t *idTable) internSpelled(spelling []byte, hash textHash) key {
+func (t *idTable) internSpelled(spelling []byte, hash intern.Hash) key {
 	if k := t.loose.findSpelled(spelling, hash); k != noKey {
 		return k
 	}
@@ -252,5 +253,5 @@ func (t *idTable) id(k key) string {
 	if p.client == looseClient {
 		return t.loose.id(uint32(n))
 	}
-	return schema.JoinID(t.clientNames.text(p.client), n)
+	return schema.JoinID(t.clientNames.Text(p.client), n)
 }

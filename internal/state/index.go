@@ -69,7 +69,7 @@ func (x *labelIndex) groupOf(o owner) *group {
 
 // groups returns how many there are for all the owners so far.
 func (x *labelIndex) groups() int {
-	x.groupOf(owner(x.owners.names.len()))
+	x.groupOf(owner(x.owners.names.Len()))
 	return len(x.byKey)
 }
 

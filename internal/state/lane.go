@@ -1,11 +1,11 @@
 package state
 
 import (
-	"errors"
 	"slices"
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/intern"
 )
 
 // A Lane is an overlay on which a write is decided as if on the tables below, alongside other lanes; see Round.
@@ -29,13 +29,10 @@ type Guess struct {
 	known, numbered bool // the latter as in a Footprint
 }
 
-// errShared is the panic of a lane that would have to change what it shares, such as to give a name a number.
-var errShared = errors.New("state: a lane may not change the tables")
-
 // mayChange comes before a read changes the tables or their names.
 func (n *names) mayChange() {
 	if n.shared {
-		panic(errShared)
+		panic(intern.ErrShared)
 	}
 }
 
@@ -111,7 +108,7 @@ func (l *Lane) Expect(writes []Coming) { l.tables.Expect(writes) }
 
 // foresee returns where an earlier write of the round means to put a resource. A crew often moves a unit and then asks for it.
 func (l *Lane) foresee(resource string) (at geo.Point, ok bool) {
-	n, ok := l.fleet.numbers.find(resource)
+	n, ok := l.fleet.numbers.Find(resource)
 	if !ok || l.round.moving[n/64%movingWords]>>(n%64)&1 == 0 {
 		return at, false
 	}
@@ -189,13 +186,13 @@ func (l *Lane) History(id string) []uint64 {
 
 // Lists build indexes that lanes share, and no rule needs them.
 
-func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)     { panic(errShared) }
-func (*Lane) Changes(Filter, schema.Minute, Cursor, int) ChangeList { panic(errShared) }
+func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)     { panic(intern.ErrShared) }
+func (*Lane) Changes(Filter, schema.Minute, Cursor, int) ChangeList { panic(intern.ErrShared) }
 func (*Lane) Unfilled(UnfilledFilter, schema.Minute, Cursor, int) ([]Unfilled, *Cursor) {
-	panic(errShared)
+	panic(intern.ErrShared)
 }
-func (*Lane) Doubles(string, schema.Minute) *Doubles { panic(errShared) }
-func (*Lane) IndexWants(schema.Minute) bool          { panic(errShared) }
-func (*Lane) Activity([]string, Activity) Activity   { panic(errShared) }
-func (*Lane) SetMeter(Meter)                         { panic(errShared) }
-func (*Lane) Snapshot() Reader                       { panic(errShared) }
+func (*Lane) Doubles(string, schema.Minute) *Doubles { panic(intern.ErrShared) }
+func (*Lane) IndexWants(schema.Minute) bool          { panic(intern.ErrShared) }
+func (*Lane) Activity([]string, Activity) Activity   { panic(intern.ErrShared) }
+func (*Lane) SetMeter(Meter)                         { panic(intern.ErrShared) }
+func (*Lane) Snapshot() Reader                       { panic(intern.ErrShared) }

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
@@ -38,7 +39,7 @@ type looseGroup struct {
 }
 
 type looseEntry struct {
-	hash   textHash
+	hash   intern.Hash
 	number uint32
 }
 
@@ -133,14 +134,14 @@ func (l *looseIDs) drop(group, which uint32) {
 	g.spellings, g.dropped = string(kept), g.dropped|which
 }
 
-func (l *looseIDs) top(client textHash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
+func (l *looseIDs) top(client intern.Hash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
 
-func (l *looseIDs) mark(client textHash, counter uint64) (word *uint64, bit uint64) {
+func (l *looseIDs) mark(client intern.Hash, counter uint64) (word *uint64, bit uint64) {
 	return &l.marks[(uint64(client)+counter/64)%uint64(len(l.marks))], 1 << ((uint64(client>>16) + counter) % 64)
 }
 
 // mayHave reports false only for a CLIENT:COUNTER that is not loose.
-func (l *looseIDs) mayHave(client textHash, counter uint64) bool {
+func (l *looseIDs) mayHave(client intern.Hash, counter uint64) bool {
 	word, bit := l.mark(client, counter)
 	return counter < *l.top(client) && *word&bit != 0
 }
@@ -149,7 +150,7 @@ func (l *looseIDs) mayHave(client textHash, counter uint64) bool {
 const spellingRoom = 64
 
 // candidates yields the numbers of the ids whose spellings have a hash.
-func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
+func (l *looseIDs) candidates(hash intern.Hash) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for i := l.home(hash); i < len(l.index) && l.index[i].hash-1 < hash; i++ {
 			if l.index[i].hash == hash && !yield(l.index[i].number) {
@@ -161,10 +162,10 @@ func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
 
 func (l *looseIDs) find(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return l.findSpelled(spelling, hashText(mem.Frozen(spelling)))
+	return l.findSpelled(spelling, intern.HashOf(mem.Frozen(spelling)))
 }
 
-func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
+func (l *looseIDs) findSpelled(spelling []byte, hash intern.Hash) key {
 	for n := range l.candidates(hash) {
 		if l.spelling(n) == string(spelling) {
 			return l.groups[n/pageSize].first + key(n%pageSize)
@@ -174,7 +175,7 @@ func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(spelling []byte, hash textHash, k key) {
+func (l *looseIDs) add(spelling []byte, hash intern.Hash, k key) {
 	if l.total%pageSize == 0 {
 		l.groups, l.text = append(mem.WithRoom(l.groups), looseGroup{first: k}), nil
 	}
@@ -190,10 +191,10 @@ func (l *looseIDs) add(spelling []byte, hash textHash, k key) {
 }
 
 // enter gives the next number to an id that is already in its group.
-func (l *looseIDs) enter(spelling string, hash textHash) {
+func (l *looseIDs) enter(spelling string, hash intern.Hash) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
 		if client, counter, ok := schema.SplitID(other); ok {
-			hash := hashText(client)
+			hash := intern.HashOf(client)
 			word, bit := l.mark(hash, counter)
 			*l.top(hash), *word = max(*l.top(hash), counter+1), *word|bit
 		}
@@ -237,4 +238,4 @@ func (l *looseIDs) insert(e looseEntry) {
 	l.index[at] = e
 }
 
-func (l *looseIDs) home(hash textHash) int { return int(uint64(hash) * uint64(l.homes) >> 32) }
+func (l *looseIDs) home(hash intern.Hash) int { return int(uint64(hash) * uint64(l.homes) >> 32) }

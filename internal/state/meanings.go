@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // meanings says what the terms of one edition of a glossary stand for in some tables. Each is looked up
@@ -20,7 +21,7 @@ type meanings struct {
 	combined  combinations
 
 	// These are the sources of earlier answers, by their bytes in a notice.
-	spelledSources dictionary[uint32]
+	spelledSources intern.Table[uint32]
 	sourcesSpelled []sourceNumber
 }
 
@@ -33,7 +34,7 @@ const noResource = ^resourceNumber(0)
 
 type clientMeaning struct {
 	number uint32 // plus one
-	hash   textHash
+	hash   intern.Hash
 
 	orderHash uint32 // see HashClient
 	author    term   // whose that is
@@ -100,7 +101,7 @@ func (f *follower) resource(n term) (resourceNumber, bool) {
 }
 
 func (f *follower) findResource(n term) (resourceNumber, bool) {
-	number, ok := f.fleet.numbers.find(f.from.glossary.text(resourceTerm, n))
+	number, ok := f.fleet.numbers.Find(f.from.glossary.text(resourceTerm, n))
 	if ok {
 		f.meanings.resources[n] = resourceMeaning{number + 1, f.from.glossary.terms[resourceTerm][n]}
 	}

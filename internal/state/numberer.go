@@ -99,12 +99,15 @@ func (nr *Numberer) term(in *schema.RowReader, kind termKind, text string) term 
 	return term(*place)
 }
 
+// termSeed is secret, so that nobody can choose texts that collide.
+var termSeed = maphash.MakeSeed()
+
 // A termIndex finds the terms of one kind by their texts, with open addressing. From the top, a word has 16 bits of a hash, a span and a term.
 type termIndex []uint64
 
 // find returns where a text is or would be, and the top of its word.
 func (x termIndex) find(g *Glossary, text string) (place *uint64, check uint64) {
-	hash := maphash.String(textSeed, text)
+	hash := maphash.String(termSeed, text)
 	for i := hash; ; i++ {
 		place = &x[i&uint64(len(x)-1)]
 		if word := *place; (word^hash)>>48 == 0 && string(g.within(termSpan(word>>16))) == text || word == 0 {

@@ -33,6 +33,9 @@ type lineSets struct {
 	recent *[4096]recentLines
 }
 
+// linesSeed is secret, so that nobody can choose lines that collide.
+var linesSeed = maphash.MakeSeed()
+
 type recentLines struct {
 	sum       uint64 // of the author and the lines, with a secret seed
 	at, count uint32
@@ -60,7 +63,7 @@ func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string
 	} else if s.recent == nil {
 		s.recent = new([4096]recentLines)
 	}
-	sum := mix(maphash.String(textSeed, by), maphash.String(textSeed, unsafe.String((*byte)(unsafe.Pointer(&lines[0])), len(lines)*int(unsafe.Sizeof(schema.Line{})))))
+	sum := mix(maphash.String(linesSeed, by), maphash.String(linesSeed, unsafe.String((*byte)(unsafe.Pointer(&lines[0])), len(lines)*int(unsafe.Sizeof(schema.Line{})))))
 	r := &s.recent[sum%uint64(len(s.recent))]
 	if r.sum != sum || sum == 0 {
 		r.sum, r.at = sum, uint32(len(s.lines))
@@ -110,7 +113,7 @@ func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Pa
 	client, counter := schema.HashClient(by, id)
 	edit, entries := t.names.lines.appendEdit(make([]byte, 0, packedEditRoom), client, counter, by, lines)
 	if target.Table == schema.ResourceTable {
-		n, ok := t.fleet.numbers.find(target.ID)
+		n, ok := t.fleet.numbers.Find(target.ID)
 		if ok {
 			t.deferPut(n, parts, edit, entries)
 		}
@@ -194,7 +197,7 @@ func (v *view) settleOrder(target schema.Target) {
 			t.settleBooking(k)
 		}
 	case schema.ResourceTable:
-		if n, ok := t.fleet.numbers.find(target.ID); ok {
+		if n, ok := t.fleet.numbers.Find(target.ID); ok {
 			if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
 				t.names.mayChange()
 				t.settle(n)

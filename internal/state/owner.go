@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // An owner stands for the name that owns a booking, together with the crew and the incident that
@@ -35,7 +36,7 @@ const (
 
 // An ownerTable gives numbers to names, for good. A write adds at most two.
 type ownerTable struct {
-	names dictionary[owner] // by owner, less one
+	names intern.Table[owner] // by owner, less one
 	keys  ownerKeys
 	index listIndex
 }
@@ -43,7 +44,7 @@ type ownerTable struct {
 func newOwnerTable() *ownerTable { return &ownerTable{} }
 
 func (t *ownerTable) clone() *ownerTable {
-	return &ownerTable{names: t.names.clone(), keys: ownerKeys{t.keys.upTo, slices.Clip(t.keys.slow)}}
+	return &ownerTable{names: t.names.Clone(), keys: ownerKeys{t.keys.upTo, slices.Clip(t.keys.slow)}}
 }
 
 func (t *ownerTable) intern(name string) owner {
@@ -51,12 +52,7 @@ func (t *ownerTable) intern(name string) owner {
 }
 
 func (t *ownerTable) label(l labelRow) owner {
-	row := mem.Frozen(l.append(make([]byte, 0, 128)))
-	return t.internRow(row, hashText(row))
-}
-
-func (t *ownerTable) internRow(row string, hash textHash) owner {
-	o := t.names.internHashed(row, hash) + 1
+	o := t.names.Intern(mem.Frozen(l.append(make([]byte, 0, 128)))) + 1
 	t.foldNew()
 	return o
 }
@@ -79,7 +75,7 @@ func (t *ownerTable) unpack(o owner) (l labelRow) {
 	if o == anybody {
 		return l
 	}
-	row, end := t.names.text(o-1), 0
+	row, end := t.names.Text(o-1), 0
 	for end < len(row) && row[end] > rareSeparator {
 		end++
 	}

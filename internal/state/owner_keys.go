@@ -36,7 +36,7 @@ func labelKey(label string) string {
 // foldNew adds the keys of the latest owners.
 func (t *ownerTable) foldNew() {
 	beyondASCII := func(r rune) bool { return r >= utf8.RuneSelf }
-	for int(t.keys.upTo) < t.names.len() {
+	for int(t.keys.upTo) < t.names.Len() {
 		t.keys.upTo++
 		if l := t.labels(t.keys.upTo); strings.ContainsFunc(l.Crew, beyondASCII) || strings.ContainsFunc(l.Incident, beyondASCII) {
 			t.keys.slow = append(t.keys.slow, foldedLabels{t.keys.upTo, strings.Clone(labelKey(l.Crew)), strings.Clone(labelKey(l.Incident))})

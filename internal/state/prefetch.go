@@ -7,6 +7,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a time, the processor
@@ -86,12 +87,12 @@ func (f *follower) fetchNames() {
 	q, ids := &f.ahead, f.names.ids
 	for i := range f.loose.all {
 		s := f.step(i)
-		s.ownHash = hashText(f.from.text(s.id, s.booking))
+		s.ownHash = intern.HashOf(f.from.text(s.id, s.booking))
 		ids.loose.fetchEntry(q, s.ownHash)
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
-		s.bookHash = hashText(f.from.text(s.booking, s.tail))
+		s.bookHash = intern.HashOf(f.from.text(s.booking, s.tail))
 		ids.loose.fetchEntry(q, s.bookHash)
 	}
 	for i := range f.countedEdits.all {
@@ -202,29 +203,10 @@ func (f *follower) fetchPuts() {
 }
 
 // fetchGroup returns the number of the first loose id with a hash.
-func (l *looseIDs) fetchGroup(q *prefetch.Batch, hash textHash) (uint32, bool) {
+func (l *looseIDs) fetchGroup(q *prefetch.Batch, hash intern.Hash) (uint32, bool) {
 	for n := range l.candidates(hash) {
 		prefetch.Start(q, &l.groups[n/pageSize])
 		return n, true
-	}
-	return 0, false
-}
-
-func (d *dictionary[N]) fetchEntry(q *prefetch.Batch, hash textHash) {
-	if len(d.index) > 0 {
-		prefetch.Start(q, &d.index[int(hash)&(len(d.index)-1)])
-	}
-}
-
-// Text also returns the number that the text probably has.
-func (d *dictionary[N]) fetchText(q *prefetch.Batch, hash textHash) (N, bool) {
-	for i := int(hash); len(d.index) > 0; i++ {
-		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash {
-			prefetch.Text(q, mem.Frozen(d.texts[e.start:e.end]))
-			return N(e.number), true
-		} else if e.hash == 0 {
-			break
-		}
 	}
 	return 0, false
 }
@@ -236,13 +218,13 @@ func (t *Tables) fetchResource(q *prefetch.Batch, n resourceNumber) {
 
 func (t *idTable) fetchEntry(q *prefetch.Batch, l *idLookup) {
 	if l.counted {
-		t.clientNames.fetchEntry(q, l.hash)
+		t.clientNames.FetchEntry(q, l.hash)
 	} else {
 		t.loose.fetchEntry(q, l.hash)
 	}
 }
 
-func (l *looseIDs) fetchEntry(q *prefetch.Batch, hash textHash) {
+func (l *looseIDs) fetchEntry(q *prefetch.Batch, hash intern.Hash) {
 	const entriesEach = prefetch.LineBytes / int(unsafe.Sizeof(looseEntry{}))
 	home := l.home(hash)
 	prefetch.Start(q, &l.index[home])
@@ -252,7 +234,7 @@ func (l *looseIDs) fetchEntry(q *prefetch.Batch, hash textHash) {
 func (t *idTable) fetchClient(q *prefetch.Batch, l *idLookup) {
 	if !l.counted {
 		t.loose.fetchGroup(q, l.hash)
-	} else if n, ok := t.clientNames.fetchText(q, l.hash); ok {
+	} else if n, ok := t.clientNames.FetchText(q, l.hash); ok {
 		prefetch.Start(q, &t.clients[n])
 	}
 }

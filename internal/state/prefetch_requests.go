@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 )
 
 // A Coming is what is known of a write that is about to be decided.
@@ -20,7 +21,7 @@ type comingID struct {
 }
 
 type comingSlot struct {
-	hash     textHash
+	hash     intern.Hash
 	resource resourceNumber
 	start    schema.Minute
 }
@@ -52,8 +53,8 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 			ids.fetchEntry(q, &edits[len(edits)-1].idLookup)
 		}
 		for _, s := range w.Slots {
-			slots = append(slots, comingSlot{hash: hashText(s.Resource), start: s.Start})
-			resources.fetchEntry(q, slots[len(slots)-1].hash)
+			slots = append(slots, comingSlot{hash: intern.HashOf(s.Resource), start: s.Start})
+			resources.FetchEntry(q, slots[len(slots)-1].hash)
 		}
 	}
 	q.Send()
@@ -68,7 +69,7 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	q.Send()
 	for _, s := range slots {
 		var ok bool
-		if s.resource, ok = resources.fetchText(q, s.hash); ok {
+		if s.resource, ok = resources.FetchText(q, s.hash); ok {
 			known = t.fetchSlot(q, known, s)
 		}
 	}

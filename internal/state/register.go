@@ -137,7 +137,7 @@ func (v *view) checkEntry(e *schema.Effect) error {
 	case schema.PutLimit:
 		sound = sound || ReadLimit(e.Of, e.Note) != nil
 	case schema.PutAttributes:
-		_, known := v.fleet.numbers.find(e.Of)
+		_, known := v.fleet.numbers.Find(e.Of)
 		sound = known && schema.Attributes(e.Note).IsSound()
 	}
 	if !sound {
@@ -205,7 +205,7 @@ func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own record) bool
 		return o.follows(i.version, c)
 	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == schema.PutLimit && l != nil {
 		return o.follows(l.version, c)
-	} else if n, ok := o.fleet.numbers.find(e.Of); e.Kind == schema.PutAttributes && ok {
+	} else if n, ok := o.fleet.numbers.Find(e.Of); e.Kind == schema.PutAttributes && ok {
 		return o.fleet.members[n].described != nil && o.follows(o.fleet.members[n].described.version, c)
 	}
 	return own.tookEffect()

@@ -76,7 +76,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 		}
 		if w.Resource == "" {
 			continue
-		} else if n, ok := t.fleet.numbers.find(w.Resource); ok {
+		} else if n, ok := t.fleet.numbers.Find(w.Resource); ok {
 			t.settleOrder(schema.Target{Table: schema.ResourceTable, ID: w.Resource})
 			r.moves = append(r.moves, move{i, n, w.To})
 			r.moving[n/64%movingWords] |= 1 << (n % 64)
@@ -90,7 +90,9 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 // share says whether lanes are at work. Meanwhile nobody may add a name.
 func (n *names) share(shared bool) {
 	n.hasLanes = true
-	n.shared, n.ids.shared, n.owners.names.shared, n.sources.numbers.shared = shared, shared, shared, shared
+	n.shared, n.ids.shared = shared, shared
+	n.owners.names.SetShared(shared)
+	n.sources.numbers.SetShared(shared)
 }
 
 // Close takes the guessed results in order, while lanes may still be at work on the later ones. They must have

@@ -92,7 +92,7 @@ func (v *view) Search(q Query) *Search {
 	}
 	if q.Near != nil {
 		s.centre = q.Near.Vector()
-	} else if n, ok := v.fleet.numbers.find(q.Around); ok {
+	} else if n, ok := v.fleet.numbers.Find(q.Around); ok {
 		v.reads.place(n)
 		s.centre = v.fleet.members[n].vector
 	} else {

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/intern"
 	"emberline/internal/state/tape"
 )
 
@@ -21,7 +22,7 @@ type sourceNumber uint32
 // A sourceTable gives numbers to sources, for good.
 type sourceTable struct {
 	list    []source
-	numbers dictionary[sourceNumber]
+	numbers intern.Table[sourceNumber]
 }
 
 func newSourceTable() *sourceTable {
@@ -31,12 +32,15 @@ func newSourceTable() *sourceTable {
 }
 
 func (t *sourceTable) clone() *sourceTable {
-	return &sourceTable{slices.Clone(t.list), t.numbers.clone()}
+	return &sourceTable{slices.Clone(t.list), t.numbers.Clone()}
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	row := mem.Frozen(appendSource(make([]byte, 0, 48), s.stream, &s.Credentials))
-	return t.internRow(&s, row, hashText(row))
+	n := t.numbers.Intern(mem.Frozen(appendSource(make([]byte, 0, 48), s.stream, &s.Credentials)))
+	if int(n) == len(t.list) {
+		t.list = append(t.list, s)
+	}
+	return n
 }
 
 // Number implements schema.Sources.
@@ -47,14 +51,6 @@ func (t *sourceTable) Number(stream uint64, to schema.Credentials) uint32 {
 // Source implements schema.Sources.
 func (t *sourceTable) Source(n uint32) (stream uint64, to schema.Credentials) {
 	return t.list[n].stream, t.list[n].Credentials
-}
-
-func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumber {
-	n := t.numbers.internHashed(row, hash)
-	if int(n) == len(t.list) {
-		t.list = append(t.list, *s)
-	}
-	return n
 }
 
 func appendSource(b []byte, stream uint64, s *schema.Credentials) []byte {

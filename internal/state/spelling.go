@@ -12,7 +12,7 @@ import (
 
 // Spelling implements Reader.
 func (v *view) Spelling(name string) (id string, twins []string) {
-	if _, exact := v.fleet.numbers.find(name); exact {
+	if _, exact := v.fleet.numbers.Find(name); exact {
 		return name, nil
 	}
 	switch found := v.fleet.spellings[fold.Key(name)]; len(found) {

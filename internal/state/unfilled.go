@@ -159,7 +159,7 @@ func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSear
 		s.kinds = s.index.kindSet(f.Kind)
 	}
 	if f.Labels != (schema.Labels{}) {
-		s.owners = make([]int8, v.names.owners.names.len()+1)
+		s.owners = make([]int8, v.names.owners.names.Len()+1)
 	}
 	for row := range wantRows(string(s.tables.wants.open)) {
 		s.addLoose(&looseWant{wantRow: row})

@@ -143,7 +143,7 @@ func (v *view) kindAsked(s schema.Slot) (kind string, known bool) {
 		return fold.Key(s.Resource), true
 	}
 	id, _ := v.Spelling(s.Resource)
-	if n, ok := v.fleet.numbers.find(id); ok {
+	if n, ok := v.fleet.numbers.Find(id); ok {
 		return v.fleet.members[n].kindKey, true
 	}
 	return "", false
