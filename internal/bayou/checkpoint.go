@@ -8,6 +8,7 @@ import (
 	"maps"
 
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // A Checkpoint is what the commits up to some point have led to.
@@ -86,7 +87,7 @@ func (c Checkpoint) Encode(w io.Writer) error {
 var ErrOtherBase = errors.New("the checkpoint starts from another base")
 
 // DecodeCheckpoint is the inverse of Encode. It reads no further if the tables did not start from this base.
-func DecodeCheckpoint(in *io.LimitedReader, base CSN, shelving state.Shelving) (c Checkpoint, err error) {
+func DecodeCheckpoint(in *io.LimitedReader, base CSN, spilling spill.Policy) (c Checkpoint, err error) {
 	var h checkpointHeader
 	if binary.Read(in, binary.LittleEndian, &h) != nil || int64(h.Streams) > in.N/int64(binary.Size(Name{})) {
 		return c, errors.New("the checkpoint is cut short")
@@ -101,6 +102,6 @@ func DecodeCheckpoint(in *io.LimitedReader, base CSN, shelving state.Shelving) (
 	for _, tip := range tips {
 		c.Vector[tip.Stream] = tip.Seq
 	}
-	c.Tables, err = state.LoadCheckpoint(in, shelving)
+	c.Tables, err = state.LoadCheckpoint(in, spilling)
 	return c, err
 }

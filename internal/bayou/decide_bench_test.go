@@ -21,6 +21,7 @@ import (
 	"emberline/internal/lab/traffic"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 	"emberline/internal/store"
 )
 
@@ -45,9 +46,9 @@ func (p *memoryPast) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
 }
 
 // draft returns one that goes on from a copy of the log, and that copy.
-func (p memoryPast) draft(t testing.TB, shelving state.Shelving, rules laneRules, lanes bayou.Lanes) (*bayou.Draft, *memoryPast) {
+func (p memoryPast) draft(t testing.TB, spilling spill.Policy, rules laneRules, lanes bayou.Lanes) (*bayou.Draft, *memoryPast) {
 	tables := state.New()
-	tables.SetShelving(shelving)
+	tables.SetSpilling(spilling)
 	_, err := tables.ApplyAll(1, len(p.entries), (&bayou.Block{Entries: p.entries}).Entry)
 	stopAt(t, err)
 	p.entries, p.bodies = slices.Clip(p.entries), slices.Clip(p.bodies)
@@ -154,7 +155,7 @@ func (r *recordedReturn) measure(b *testing.B, lanes int) string {
 	stopAt(b, err)
 	defer folder.Close()
 	rules := new(counted)
-	draft, past := r.draft(b, state.Shelving{Shelf: folder.Shelf}, rules, onGoroutines(lanes))
+	draft, past := r.draft(b, spill.Policy{File: folder.SpillFile}, rules, onGoroutines(lanes))
 	past.entries, past.bodies = slices.Grow(past.entries, len(r.writes)), slices.Grow(past.bodies, len(r.writes))
 
 	self, err := process.NewProcess(int32(os.Getpid()))

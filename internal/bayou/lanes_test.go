@@ -17,6 +17,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // counted are rules that count the writes which the draft decides by itself.
@@ -46,7 +47,7 @@ func onGoroutines(count int) bayou.Lanes {
 
 // decideAll returns the log that a draft makes of some batches.
 func decideAll(t *testing.T, before memoryPast, rules laneRules, lanes bayou.Lanes, batches [][]*bayou.Write) []bayou.Entry {
-	draft, past := before.draft(t, state.Shelving{}, rules, lanes)
+	draft, past := before.draft(t, spill.Policy{}, rules, lanes)
 	past.decide(t, draft, batches, noon)
 	return past.entries
 }
@@ -134,7 +135,7 @@ func TestALaneForeseesAMoveButNotOneThatIsRejected(t *testing.T) {
 	add("m:1", booking.Request{Op: booking.Move, Resource: unit("wanted", 40)}) // which m:2 supersedes
 	book("misled", firstHour+60, near)
 	batches, rules := [][]*bayou.Write{writes[:3], writes[3:before], writes[before:]}, new(counted)
-	draft, past := memoryPast{}.draft(t, state.Shelving{}, rules, bayou.Lanes{Count: 1, Check: true})
+	draft, past := memoryPast{}.draft(t, spill.Policy{}, rules, bayou.Lanes{Count: 1, Check: true})
 	past.decide(t, draft, batches, noon)
 	for _, e := range []bayou.Entry{past.entries[before+1], past.entries[before+3]} {
 		var res schema.Result

@@ -13,7 +13,7 @@ import (
 // their commits leave the heap, a page at a time.
 
 // A Scratch keeps a copy of some bytes outside the heap, for as long as the function that reads them is reachable.
-// Like a state.Shelf it waits for no disk, and the reader panics if the bytes are lost.
+// Like a spill.File it waits for no disk, and the reader panics if the bytes are lost.
 type Scratch func(data []byte) (read func() string)
 
 // Paging says where a log puts its pages. With the zero value it keeps everything in memory.

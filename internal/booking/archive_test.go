@@ -10,6 +10,7 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // forgetful archives the time before a minute, and returns the tables of a replica that starts from that base.
@@ -19,7 +20,7 @@ func (s telling) forgetful(before schema.Minute) *state.Tables {
 	for _, row := range s.Detach().Condense() {
 		rows = append(rows, string(row))
 	}
-	tables, err := state.LoadBase(slices.Values(rows), state.Shelving{})
+	tables, err := state.LoadBase(slices.Values(rows), spill.Policy{})
 	equal(s.T, "error", err, nil)
 	return tables
 }

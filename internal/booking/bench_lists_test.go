@@ -66,7 +66,7 @@ func BenchmarkLists(b *testing.B) {
 }
 
 // BenchmarkGrowingRecord times the parts of api.BenchmarkDispatchLists that grow with the bookings, on the same traffic and with
-// the shelf in memory. It reaches 20 million in minutes, where that one takes half an hour.
+// the spill file in memory. It reaches 20 million in minutes, where that one takes half an hour.
 func BenchmarkGrowingRecord(b *testing.B) {
 	p, n := wideFleet(b, mixedTags), 0
 	idOf := func(n int) string { return fmt.Sprint("tablet-", n%500, ":", n/500) }

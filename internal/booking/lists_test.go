@@ -11,6 +11,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 func randomViews(t *testing.T, f func(seed uint64, c *crowd, b *branch, view state.Reader)) {
 	for seed := range uint64(24) {
 		c, rules, tables := newCrowd(seed), new(Rules), state.New()
-		tables.SetShelving(state.Shelving{Eager: seed%2 == 0})
+		tables.SetSpilling(spill.Policy{Eager: seed%2 == 0})
 		b := newBranch(tables, rules, newModel(), nil)
 		var pinned *branch
 		for step := range 400 {

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // A crowd makes random writes in so small a world that they keep meeting each other.
@@ -346,7 +347,7 @@ func TestStateAgreesWithModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c, rules := newCrowd(seed), new(Rules)
 			tables := state.New()
-			tables.SetShelving(state.Shelving{Eager: seed%2 == 0})
+			tables.SetSpilling(spill.Policy{Eager: seed%2 == 0})
 			branches := []*branch{newBranch(tables, rules, newModel(), nil)}
 			for step := range 600 {
 				b := branches[step/20%len(branches)]

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // These tests are of package state, and live here because it takes the rules to make a history.
@@ -92,7 +93,7 @@ func checkpointOf(t testing.TB, tables *state.Tables) []byte {
 }
 
 func loadCheckpoint(file []byte) (*state.Tables, error) {
-	return state.LoadCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, state.Shelving{Eager: true})
+	return state.LoadCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, spill.Policy{Eager: true})
 }
 
 func throughCheckpoint(t testing.TB, tables *state.Tables) *state.Tables {
@@ -166,7 +167,7 @@ func TestBatchesAndNumbersChangeNoAnswer(t *testing.T) {
 	c := newCrowd(1)
 	history, p := crowdHistory(t, c, 4000)
 	batched, plain := state.New(), state.New()
-	batched.SetShelving(state.Shelving{Eager: true})
+	batched.SetSpilling(spill.Policy{Eager: true})
 	for from, to := 0, 0; from < len(history); from = to {
 		to = min(from+c.IntN(100), len(history))
 		n, err := applyAll(batched, uint64(from+1), history[from:to])

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 func (r Request) numbered(request string) Request { r.Number, r.Incident = request, "Cedar"; return r }
@@ -48,7 +49,7 @@ func (f *fire) baseAt(before schema.Minute) *state.Tables {
 	for _, row := range f.Detach().Condense() {
 		rows = append(rows, string(row))
 	}
-	base, err := state.LoadBase(slices.Values(rows), state.Shelving{})
+	base, err := state.LoadBase(slices.Values(rows), spill.Policy{})
 	must(f, err)
 	return base
 }
@@ -148,10 +149,10 @@ func TestUnfilledRequestsAreListed(t *testing.T) {
 	})
 }
 
-// Tables that shelve eagerly have nearly all their wants in the index, and an overlay has none of its own there.
+// Tables that spill eagerly have nearly all their wants in the index, and an overlay has none of its own there.
 func TestTheIndexOfWantsChangesNoList(t *testing.T) {
 	rng, indexed, plain := rand.New(rand.NewPCG(39, 2)), newPrimary(), state.New().Overlay()
-	indexed.SetShelving(state.Shelving{Eager: true})
+	indexed.SetSpilling(spill.Policy{Eager: true})
 	var fork *state.Tables
 	var forked []string
 	for i := range 3000 {

@@ -52,7 +52,7 @@ func (sh *shell) blameIfPanicking(in replica.Input) {
 
 // stopFor returns nil if a new shell will mend the cause.
 func (sh *shell) stopFor(cause any) *Crash {
-	if sh.failIfShelfLost(cause) {
+	if sh.failIfSpillFileLost(cause) {
 		return nil
 	}
 	crash := &Crash{fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
@@ -61,9 +61,9 @@ func (sh *shell) stopFor(cause any) *Crash {
 	return crash
 }
 
-func (sh *shell) failIfShelfLost(cause any) bool {
+func (sh *shell) failIfSpillFileLost(cause any) bool {
 	err, _ := cause.(error)
-	lost := errors.Is(err, store.ErrShelfLost)
+	lost := errors.Is(err, store.ErrSpillFileLost)
 	if lost {
 		sh.fail(err)
 	}
@@ -78,7 +78,7 @@ func (n *Node) Panicked() bool { return n.shell.Load().panicked.Load() != nil }
 func (n *Node) Contain(cause any) error { return n.shell.Load().contain(cause) }
 
 func (sh *shell) contain(cause any) error {
-	if !sh.failIfShelfLost(cause) {
+	if !sh.failIfSpillFileLost(cause) {
 		sh.cfg.Log.Error("a fault in the program has ended a request or a link; please report this", "panic", cause, "stack", string(debug.Stack()))
 	}
 	return fmt.Errorf("a fault in the program: %v", cause)

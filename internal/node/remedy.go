@@ -21,7 +21,7 @@ func remedyFor(cause error) remedy {
 		return (*Node).condemnWrites
 	case errors.Is(cause, store.ErrDamaged):
 		return (*Node).setHistoryAside
-	case errors.Is(cause, store.ErrShelfLost):
+	case errors.Is(cause, store.ErrSpillFileLost):
 		return (*Node).reloadState
 	case errors.Is(cause, errNewSeason):
 		return (*Node).beginSeason

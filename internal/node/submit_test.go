@@ -113,7 +113,7 @@ func TestAWriteThatIsUnsavedAtAStartIsOnDiskOnceBeforeItsAnswer(t *testing.T) {
 		if lost {
 			disk.Store(new(slowDisk))
 		}
-		n.shell.Load().fail(store.ErrShelfLost)
+		n.shell.Load().fail(store.ErrSpillFileLost)
 		release()
 		must(0, <-answered)
 		saved := must(must(store.OpenTail(disk.Load())).Load())

@@ -93,7 +93,7 @@ func (db *database) saveCheckpoint() {
 func loadCheckpoint(cfg *env) (c bayou.Checkpoint, ok bool) {
 	floor := cfg.History.Bases().Floor()
 	err := cfg.Files.LoadCheckpoint(func(in *io.LimitedReader) (err error) {
-		c, err = bayou.DecodeCheckpoint(in, floor.Commit, cfg.Shelving)
+		c, err = bayou.DecodeCheckpoint(in, floor.Commit, cfg.Spilling)
 		return err
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // checkpointID gives ids of both kinds, and every so often one that is in use.
@@ -53,7 +54,7 @@ func encoded(t testing.TB, s bayou.Checkpoint) []byte {
 }
 
 func decoded(file []byte) (bayou.Checkpoint, error) {
-	return bayou.DecodeCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, 0, state.Shelving{})
+	return bayou.DecodeCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, 0, spill.Policy{})
 }
 
 func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
@@ -86,7 +87,7 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 
 func FuzzDecodeCheckpoint(f *testing.F) {
 	tables := state.New()
-	tables.SetShelving(state.Shelving{Eager: true})
+	tables.SetSpilling(spill.Policy{Eager: true})
 	commitTo(f, 0, 30, tables)
 	f.Add(encoded(f, bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}))
 	f.Fuzz(func(t *testing.T, data []byte) { _, _ = decoded(data) })

@@ -30,14 +30,14 @@ func (f *flood) note(now time.Duration, horizon bayou.CSN) {
 
 func (f *flood) rushes() bool { return f.rush > floodLag }
 
-func (db *database) paceShelving(horizon bayou.CSN) {
+func (db *database) paceSpilling(horizon bayou.CSN) {
 	const eagerFloodLag = 4
 	f := &db.flood
 	if db.loaded {
 		f.note(db.Now(), horizon)
 	}
-	if horizon > db.head()+floodLag || db.Shelving.Eager && horizon > db.head()+eagerFloodLag {
+	if horizon > db.head()+floodLag || db.Spilling.Eager && horizon > db.head()+eagerFloodLag {
 		f.behindUntil = db.committedAt + floodEbb
 	}
-	db.log.Tables().PaceShelving(db.Now() < f.behindUntil || f.rushes() && !db.isVoter())
+	db.log.Tables().PaceSpilling(db.Now() < f.behindUntil || f.rushes() && !db.isVoter())
 }

@@ -1,9 +1,9 @@
 package state
 
-// Shelving only frees memory, and takes a tenth of the time of a flood. So it is put off while a camp waits for its
+// Spilling only frees memory, and takes a tenth of the time of a flood. So it is put off while a camp waits for its
 // results, and one sweep through the chunks makes up for it. journal/doing-less-in-a-flood.md has the figures.
 
-// arrears are the shelving that a ledger owes.
+// arrears are the spilling that a ledger owes.
 type arrears struct {
 	putOff  bool
 	calmAt  uint64 // the last commit before the flood, or zero
@@ -13,9 +13,9 @@ type arrears struct {
 // putOffMax commits of the usual traffic leave about 45 MB of dead records.
 const putOffMax = 4 << 20
 
-// PaceShelving is to be called several times a second, and changes no answer. In a flood of commits it puts
-// shelving off. Otherwise it spends a few milliseconds on any that is owed.
-func (t *Tables) PaceShelving(flood bool) {
+// PaceSpilling is to be called several times a second, and changes no answer. In a flood of commits it puts
+// spilling off. Otherwise it spends a few milliseconds on any that is owed.
+func (t *Tables) PaceSpilling(flood bool) {
 	l := &t.ledger
 	if !flood || l.calmAt == 0 {
 		l.calmAt = t.head
@@ -36,13 +36,13 @@ func (l *ledger) beginSweep() {
 	}
 }
 
-// sweepSome shelves some chunks. After the last it closes the gaps that they have left in the arena.
+// sweepSome spills some chunks. After the last it closes the gaps that they have left in the arena.
 func (l *ledger) sweepSome(ids *idTable) {
 	const chunksEach, chunksPerMove = 128, 8
 	left := chunksEach
 	for ; left > 0 && l.unswept > 0; l.unswept-- {
-		if c := &l.chunks[l.unswept-1]; c.wantsShelving() || c.dead > 0 && (c.lastBatch == 0 || l.Eager) {
-			l.shelve(l.unswept-1, ids)
+		if c := &l.chunks[l.unswept-1]; c.wantsSpilling() || c.dead > 0 && (c.lastBatch == 0 || l.Eager) {
+			l.spill(l.unswept-1, ids)
 			left--
 		}
 	}

@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"emberline/internal/expect"
+	"emberline/internal/state/spill"
 )
 
-func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
+func TestSpillingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 	const flood = 6000
 	deadInMemory := func(tables *Tables) (n int) {
 		for _, r := range tables.ledger.inMemory {
@@ -20,7 +21,7 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 	}
 	rest := func(c *churn) {
 		for range 4 {
-			c.tables.PaceShelving(false)
+			c.tables.PaceSpilling(false)
 		}
 	}
 	for name, end := range map[string]func(*churn){
@@ -28,7 +29,7 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 			c.commits += putOffMax
 			c.run(t, 1, 1)
 			for range 4 {
-				c.tables.PaceShelving(true)
+				c.tables.PaceSpilling(true)
 			}
 		},
 		"at rest":   rest,
@@ -37,7 +38,7 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 			var file bytes.Buffer
 			err := c.tables.WriteCheckpoint(&file)
 			expect.Equal(t, "error", err, nil)
-			c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, Shelving{Eager: true})
+			c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, spill.Policy{Eager: true})
 			expect.Equal(t, "error", err, nil)
 			rest(c)
 		},
@@ -45,7 +46,7 @@ func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 		c := newChurn(t, 20, map[string]*fate{})
 		c.tables.ledger.Eager = true
 		before := deadInMemory(c.tables)
-		c.tables.PaceShelving(true)
+		c.tables.PaceSpilling(true)
 		c.run(t, flood, flood/5)
 		expect.Equal(t, name+": the flood has left its dead records in memory", deadInMemory(c.tables) > before+flood/2, true)
 		end(c)

@@ -13,6 +13,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 var rewriteBase = flag.Bool("rewrite-base", false, "make testdata/base-3.pem anew; only until the format has been released")
@@ -26,7 +27,7 @@ func rowsOf(s *Tables) (rows []string) {
 
 func loaded(t *testing.T, rows []string) *Tables {
 	t.Helper()
-	s, err := LoadBase(slices.Values(rows), Shelving{})
+	s, err := LoadBase(slices.Values(rows), spill.Policy{})
 	expect.Equal(t, "error", err, nil)
 	return s
 }
@@ -88,7 +89,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 
 func TestEveryVoterMakesTheSameBase(t *testing.T) {
 	other := New()
-	other.SetShelving(Shelving{Eager: true})
+	other.SetSpilling(spill.Policy{Eager: true})
 	other.Overlay().Apply(9, 1, "w:9", (&schema.Result{Outcome: schema.Rejected, By: "bo"}).Encode()) // so its keys and owners differ
 	expect.Equal(t, "rows", rowsOf(closedSeason(t, other)), rowsOf(closedSeason(t, New())))
 }

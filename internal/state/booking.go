@@ -47,7 +47,7 @@ func (v *view) firstTaken(k key, grants []grant) int {
 // forgotten it, and only if a notice rests on it.
 func (v *view) putBooking(c *change, e *schema.Effect) {
 	if !e.Changed && e.Made == 0 {
-		return // and its record may be on the shelf
+		return // and its record may be in the spill file
 	}
 	r := v.rows.record(c.booking)
 	lacked := !r.hasRow() && e.Made != 0

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
 )
 
@@ -18,7 +19,7 @@ const checkpointVersion = 160
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
-// WriteCheckpoint writes a copy of the state's memory and of its shelf, which only LoadCheckpoint can read.
+// WriteCheckpoint writes a copy of the state's memory and of its spill file, which only LoadCheckpoint can read.
 func (t *Tables) WriteCheckpoint(w io.Writer) error {
 	out := tape.NewWriter(w)
 	transferTables(out, t)
@@ -27,9 +28,9 @@ func (t *Tables) WriteCheckpoint(w io.Writer) error {
 
 // LoadCheckpoint returns the state that WriteCheckpoint was given. It is bounded, but doesn't
 // check that the parts fit together: the caller guards the bytes with a checksum.
-func LoadCheckpoint(in *io.LimitedReader, shelving Shelving) (*Tables, error) {
+func LoadCheckpoint(in *io.LimitedReader, spilling spill.Policy) (*Tables, error) {
 	s, t := New(), tape.NewReader(in)
-	s.SetShelving(shelving)
+	s.SetSpilling(spilling)
 	if transferTables(t, s); !t.Done() {
 		return nil, errCheckpoint
 	}
@@ -62,8 +63,8 @@ func transferTables(t *tape.Tape, s *Tables) {
 	tape.List(t, &s.deferred, t.Bytes)
 	t.Bytes(&s.names.lines.lines)
 	t.Flag(&s.names.numbered)
-	transferSpool(t, &s.wants, s.ledger.Shelf)
-	transferSpool(t, &s.edits, s.ledger.Shelf)
+	spill.Transfer(t, &s.wants, s.ledger.File)
+	spill.Transfer(t, &s.edits, s.ledger.File)
 	resources := uint32(len(s.fleet.members))
 	tape.Word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.Failed(); n++ {
@@ -120,7 +121,7 @@ func transferLedger(t *tape.Tape, l *ledger) {
 	tape.Word(t, &l.unmoved)
 	tape.List(t, &l.pages, func(p *ledgerPage) {
 		tape.Word(t, &p.rows)
-		tape.Word(t, &p.shelved)
+		tape.Word(t, &p.spilled)
 		tape.Word(t, &p.noticed)
 	})
 	tape.List(t, &l.chunks, func(c *chunk) {
@@ -129,9 +130,9 @@ func transferLedger(t *tape.Tape, l *ledger) {
 		tape.Word(t, &c.earliest)
 		tape.Word(t, &c.latest)
 		tape.Word(t, &c.dead)
-		tape.Word(t, &c.shelved)
+		tape.Word(t, &c.spilled)
 		tape.Word(t, &c.wide)
-		transferBatches(t, c, l.Shelf)
+		transferBatches(t, c, l.File)
 	})
 	long := slices.SortedFunc(maps.Keys(l.apart), func(a, b partKey) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind)) })
 	tape.List(t, &long, func(at *partKey) {
@@ -144,17 +145,17 @@ func transferLedger(t *tape.Tape, l *ledger) {
 	})
 }
 
-// transferBatches passes what a chunk has on the shelf, the oldest first. Loading gives it new places.
-func transferBatches(t *tape.Tape, c *chunk, shelf Shelf) {
+// transferBatches passes what a chunk has in the spill file, the oldest first. Loading gives it new places.
+func transferBatches(t *tape.Tape, c *chunk, spillFile spill.File) {
 	var batches []string
 	for place := c.lastBatch; place != 0; {
 		var records string
-		place, records = getBatch(shelf, place)
+		place, records = getBatch(spillFile, place)
 		batches = slices.Insert(batches, 0, records)
 	}
 	tape.List(t, &batches, func(records *string) {
 		if t.Text(records); t.Loading() && !t.Failed() {
-			c.lastBatch = putBatch(shelf, c.lastBatch, []byte(*records))
+			c.lastBatch = putBatch(spillFile, c.lastBatch, []byte(*records))
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 )
 
 // A history is a log of the lab's traffic, as the rules decide it.
@@ -132,16 +133,18 @@ func (h *history) numbered() (blocks []*state.Numbered) {
 	return blocks
 }
 
-// A roomyShelf allocates nothing once it is made, as a file would not.
-type roomyShelf struct{ items []byte }
+// A roomySpillFile allocates nothing once it is made, as a file would not.
+type roomySpillFile struct{ items []byte }
 
-func (s *roomyShelf) Put(data []byte) uint64 {
+func (s *roomySpillFile) Put(data []byte) uint64 {
 	place := uint64(len(s.items)+1)<<20 | uint64(len(data))
 	s.items = append(s.items, data...)
 	return place
 }
 
-func (s *roomyShelf) Get(place uint64) string { return string(s.items[place>>20-1:][:place%(1<<20)]) }
+func (s *roomySpillFile) Get(place uint64) string {
+	return string(s.items[place>>20-1:][:place%(1<<20)])
+}
 
 func follow(tb testing.TB, t *state.Tables, blocks []*state.Numbered) {
 	for _, n := range blocks {
@@ -174,7 +177,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 		h := newHistory(t, l.mix, l.lines, commits)
 		h.mustHave(l.lines, schema.PutNotice, schema.PutWant, schema.PutResource)
 		blocks, tables := h.numbered(), state.New()
-		tables.SetShelving(state.Shelving{Shelf: &roomyShelf{make([]byte, 0, 400*commits)}})
+		tables.SetSpilling(spill.Policy{File: &roomySpillFile{make([]byte, 0, 400*commits)}})
 		follow(t, tables, blocks[:warmUp])
 		head, spelledOut, shortCuts, before := tables.Head(), tables.SpelledOut(), tables.ShortCuts(), memoryNow()
 		follow(t, tables, blocks[warmUp:])

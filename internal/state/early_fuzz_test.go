@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 // A babbler makes well-formed results that no rules gave, in so small a world that they keep meeting.
@@ -71,7 +72,7 @@ func (b babbler) tables(t *testing.T) *Tables {
 		for _, row := range s.Condense() {
 			yield(string(row))
 		}
-	}, Shelving{})
+	}, spill.Policy{})
 	expect.Equal(t, "error", err, nil)
 	return s
 }

@@ -4,17 +4,15 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"emberline/internal/mem"
 	"emberline/internal/schema"
 )
 
-// A booking's record has only the commit of its book. For its history, the tables spool the booking and the commit
+// A booking's record has only the commit of its book. For its history, the tables list the booking and the commit
 // of every other write that is about it.
 
 func (t *Tables) noteEdit(booking key, commit uint64) {
 	t.writes.key(booking)
-	t.edits.open = binary.LittleEndian.AppendUint64(t.edits.open, commit<<32|uint64(booking))
-	t.edits.endRow(t.ledger.Shelving)
+	t.edits.Append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), commit<<32|uint64(booking)), t.ledger.Policy)
 }
 
 // noteEdits is noteEdit for all the bookings that a result names.
@@ -64,14 +62,14 @@ func (t *Tables) History(id string) (commits []uint64) {
 			}
 		}
 	}
-	x, shelf := t.editIndex(len(t.edits.batches)), t.ledger.Shelf
+	x, spillFile := t.editIndex(len(t.edits.Places())), t.ledger.File
 	word, bits := editProbe(k)
-	for n, place := range t.edits.batches {
+	for n, place := range t.edits.Places() {
 		if x.filters[n][word]&bits == bits {
-			search(shelf.Get(place))
+			search(spillFile.Get(place))
 		}
 	}
-	search(mem.Frozen(t.edits.open))
+	search(t.edits.Latest())
 	slices.Sort(commits)
 	return slices.Compact(commits)
 }
@@ -82,19 +80,19 @@ func (o *Overlay) IndexEdits() bool { return o.base.IndexEdits() }
 // IndexEdits implements Reader.
 func (t *Tables) IndexEdits() bool {
 	const batchesAtOnce = 128
-	return len(t.editIndex(batchesAtOnce).batches) >= len(t.edits.batches)
+	return len(t.editIndex(batchesAtOnce).batches) >= len(t.edits.Places())
 }
 
 // editIndex returns the index, with up to so many more batches in it.
 func (t *Tables) editIndex(more int) *editIndex {
 	x := &t.names.edits
-	if !t.edits.agrees(x.batches) {
+	if !t.edits.Agrees(x.batches) {
 		*x = editIndex{}
 	}
-	for ; len(x.batches) < len(t.edits.batches) && more > 0; more-- {
+	for ; len(x.batches) < len(t.edits.Places()) && more > 0; more-- {
 		n := len(x.batches)
-		x.batches, x.filters = append(x.batches, t.edits.batches[n]), append(x.filters, [128]uint64{})
-		for in := schema.ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.Fixed32() {
+		x.batches, x.filters = append(x.batches, t.edits.Places()[n]), append(x.filters, [128]uint64{})
+		for in := schema.ReadRow(t.ledger.File.Get(x.batches[n])); in.Rest() != ""; in.Fixed32() {
 			word, bits := editProbe(key(in.Fixed32()))
 			x.filters[n][word] |= bits
 		}

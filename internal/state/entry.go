@@ -48,12 +48,12 @@ const (
 )
 
 // An annex begins with the order, the version, the seq, and a word that has the source above a bit for each part. If the
-// record is spilled, its other fields follow. Then come the parts, each as a text, which is empty for one that is kept apart.
+// record is oversized, its other fields follow. Then come the parts, each as a text, which is empty for one that is kept apart.
 const (
-	annexHeadBytes, spilledBytes = 16, 17
-	annexSourceBits              = 32 - partKinds
+	annexHeadBytes, oversizedBytes = 16, 17
+	annexSourceBits                = 32 - partKinds
 
-	partBytesMax = (blockBytesMax-annexHeadBytes-spilledBytes)/int(partKinds) - 2
+	partBytesMax = (blockBytesMax-annexHeadBytes-oversizedBytes)/int(partKinds) - 2
 )
 
 // readAnnexHead completes a record, and returns a bit for each part, and where those begin.
@@ -61,23 +61,23 @@ func readAnnexHead(annex []byte, r *record) (parts uint32, at int) {
 	head := (*[annexHeadBytes]byte)(annex)
 	parts, at = little.Uint32(head[12:]), annexHeadBytes
 	r.order, r.version, r.seq, r.source = little.Uint32(head[:]), little.Uint32(head[4:]), little.Uint32(head[8:]), sourceNumber(parts>>partKinds)
-	if r.status == spilled {
+	if r.status == oversized {
 		s := annex[at:]
 		r.start, r.bits, r.owner = schema.Minute(little.Uint32(s)), little.Uint32(s[4:]), owner(little.Uint32(s[8:]))
-		r.source, r.status, at = sourceNumber(little.Uint32(s[12:])), schema.Status(s[16]), at+spilledBytes
+		r.source, r.status, at = sourceNumber(little.Uint32(s[12:])), schema.Status(s[16]), at+oversizedBytes
 	}
 	return parts % (1 << partKinds), at
 }
 
 // newAnnex writes the head of an annex of some size, and returns the room that follows for the parts.
-func (l *ledger) newAnnex(r *record, spill bool, parts uint32, size int) (at address, room []byte) {
-	if spill {
-		size += spilledBytes
+func (l *ledger) newAnnex(r *record, isOversized bool, parts uint32, size int) (at address, room []byte) {
+	if isOversized {
+		size += oversizedBytes
 	}
 	at = l.arena.take(size)
 	room = unsafe.Slice((*byte)(l.arena.writable(at)), size)[:annexHeadBytes]
 	little.PutUint64(room, uint64(r.version)<<32|uint64(r.order))
-	if little.PutUint64(room[8:], uint64(uint32(r.source)<<partKinds|parts)<<32|uint64(r.seq)); spill {
+	if little.PutUint64(room[8:], uint64(uint32(r.source)<<partKinds|parts)<<32|uint64(r.seq)); isOversized {
 		for _, v := range [...]uint32{uint32(r.start), r.bits, uint32(r.owner), uint32(r.source)} {
 			room = little.AppendUint32(room, v)
 		}
@@ -97,8 +97,8 @@ func partAt(annex []byte, at int) (part string, end int) {
 
 // load needs an entry that is zero.
 func (l *ledger) load(k key, e *entry) {
-	if l.isShelved(k) {
-		s := l.fromShelf(k)
+	if l.isSpilled(k) {
+		s := l.fromSpillFile(k)
 		e.record = s.record
 		e.setPart(orders.part(), s.orders)
 		e.setPart(needs.part(), s.needs)

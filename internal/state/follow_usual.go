@@ -110,7 +110,7 @@ func (f *follower) noteClient(s *followStep) {
 
 // loadUsual reports whether a booking has a row, and no part that an edit would have to look into.
 func (f *follower) loadUsual(k key, e *entry) bool {
-	if f.ledger.isShelved(k) {
+	if f.ledger.isSpilled(k) {
 		return false
 	} else if f.ledger.load(k, e); !e.hasRow() || e.parts[needs.part()] != "" {
 		return false
@@ -146,7 +146,7 @@ func (f *follower) addWord(s *followStep, e *entry) {
 		}
 		u.wanted, u.hasWant = appendFirstWant(u.wanted[:0], s.key, u.labels, u.edit, &u.want), false
 		if e.setPart(needs.part(), mem.Frozen(u.wanted)); len(u.want.Asked) > 0 {
-			f.spoolWantOf(s.key, u.labels, &u.want)
+			f.listWantOf(s.key, u.labels, &u.want)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 // The rules give few of the results that the short cut accepts, so these are drawn freely, about a few bookings.
@@ -19,7 +20,7 @@ func TestTheShortCutAgreesOnDrawnResults(t *testing.T) {
 		short, long := New(), New()
 		long.follower().longWay = true
 		for _, s := range []*Tables{short, long} {
-			s.SetShelving(Shelving{Eager: seed%2 == 0})
+			s.SetSpilling(spill.Policy{Eager: seed%2 == 0})
 			s.names.hasLanes, s.writes = seed%3 == 0, new(Touches)
 			commit(t, s, put("A"))
 			commit(t, s, put("B"))

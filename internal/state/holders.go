@@ -10,7 +10,7 @@ import (
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
-// has the first of them, and is never on the shelf.
+// has the first of them, and is never in the spill file.
 type listRows interface {
 	// holder returns a record that is not active for any other key.
 	holder(k key) record
@@ -51,7 +51,7 @@ func (v *view) postings(yield func(posting) bool) {
 }
 
 func (t *Tables) holder(k key) record {
-	if t.ledger.isShelved(k) {
+	if t.ledger.isSpilled(k) {
 		return record{}
 	}
 	return t.ledger.get(k)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
@@ -31,7 +32,7 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 	if err := made.WriteCheckpoint(&saved); err != nil {
 		t.Fatal(err)
 	}
-	loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
+	loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, spill.Policy{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/spill"
 )
 
 // A key stands for a write's id. Keys are dense, so they index arrays. They differ from
@@ -50,8 +51,8 @@ type page struct {
 	used   uint32 // a bit for each counter that has its key here; others may be loose
 }
 
-func newIDTable(shelf Shelf) *idTable {
-	return &idTable{loose: looseIDs{index: make([]looseEntry, 64), shelf: shelf}}
+func newIDTable(spillFile spill.File) *idTable {
+	return &idTable{loose: looseIDs{index: make([]looseEntry, 64), spillFile: spillFile}}
 }
 
 func (t *idTable) clone() *idTable {
@@ -185,7 +186,7 @@ func (t *idTable) use(k key) key {
 	return k
 }
 
-// seemsToFollow reports whether the id before a counted one probably has a key, without a look at the shelf.
+// seemsToFollow reports whether the id before a counted one probably has a key, without a look at the spill file.
 func (t *idTable) seemsToFollow(l *idLookup) bool {
 	if l.counter == 0 {
 		return false
@@ -239,10 +240,10 @@ func (t *idTable) addPage(p page) uint32 {
 	return uint32(len(t.pages) - 1)
 }
 
-// dropShelved lets go of the text of those ids of a page whose records are shelved.
-func (t *idTable) dropShelved(page int, shelved uint32) {
+// dropSpilled lets go of the text of those ids of a page whose records are spilled.
+func (t *idTable) dropSpilled(page int, spilled uint32) {
 	if p := t.pages[page]; p.client == looseClient {
-		t.loose.drop(p.number, shelved)
+		t.loose.drop(p.number, spilled)
 	}
 }
 

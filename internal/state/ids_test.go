@@ -7,11 +7,12 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 func TestEveryIDKeepsItsOwnKey(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 0))
-	table, keys := newIDTable(new(memoryShelf)), map[string]key{}
+	table, keys := newIDTable(new(spill.Memory)), map[string]key{}
 	for range 50_000 {
 		n := rng.IntN(3000)
 		id := expect.OneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
@@ -39,7 +40,7 @@ func TestKeysStayDense(t *testing.T) {
 		"sparse counters":      func(i int) string { return fmt.Sprint("c:", 1000*i) },
 		"one-off clients":      func(i int) string { return fmt.Sprintf("c%d:1", i) },
 	} {
-		table := newIDTable(new(memoryShelf))
+		table := newIDTable(new(spill.Memory))
 		for i := range count {
 			table.intern(id(i))
 		}
@@ -56,7 +57,7 @@ func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
 	bytes, _ := schema.ParseUUID(uuid)
 	ids := []string{uuid, "0F8FAD5B" + uuid[8:], uuid[:8] + "_" + uuid[9:], uuid[:35] + "g", uuid[:35], string(bytes[:])}
-	table := newIDTable(new(memoryShelf))
+	table := newIDTable(new(spill.Memory))
 	for i, id := range ids {
 		expect.Equal(t, "key of "+id, table.intern(id), key(i))
 	}

@@ -179,7 +179,7 @@ func (l *Lane) ShutsOut(via schema.Credential) bool { return l.tables.ShutsOut(v
 // History implements Reader.
 func (l *Lane) History(id string) []uint64 {
 	if l.reads.key(l.findKey(id)); l.undo.len() > 0 {
-		l.reads.all() // an overlay spools no edits
+		l.reads.all() // an overlay lists no edits
 	}
 	return l.tables.History(id)
 }

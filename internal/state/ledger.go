@@ -9,12 +9,13 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 // A ledger holds an entry for every key. Each is changed in its place, and none is ever packed again, so a
 // commit costs the few lines of the cache that it touches. journal/a-flat-ledger.md has the figures.
 //
-// The rows of a page of keys lie together in the arena. Dead records give up their rows, and go to the shelf a chunk at a time.
+// The rows of a page of keys lie together in the arena. Dead records give up their rows, and go to the spill file a chunk at a time.
 type ledger struct {
 	arena   arena
 	pages   []ledgerPage
@@ -24,14 +25,14 @@ type ledger struct {
 	apart     map[partKey]string // the parts that are too long for an annex
 	ownsApart bool
 
-	Shelving
-	due []int // chunks for shelveDue to look at
+	spill.Policy
+	due []int // chunks for spillDue to look at
 	arrears
 
-	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
+	// fetched is the last record that was read from the spill file. A write asks for the same one several times.
 	fetched struct {
 		batch uint64
-		shelved
+		spilled
 	}
 
 	openEntries
@@ -42,16 +43,16 @@ type ledger struct {
 type chunk struct {
 	order, start     uint32 // the bases of those fields, which the first record sets
 	earliest, latest uint32 // of the orders that its records have had; see mayHave
-	dead, shelved    uint16 // records; the former have died since the last batch
+	dead, spilled    uint16 // records; the former have died since the last batch
 	wide             uint16 // a bit for each page
-	lastBatch        uint64 // its place on the shelf, or zero
+	lastBatch        uint64 // its place in the spill file, or zero
 }
 
 const (
 	chunkSize     = 512
 	pagesPerChunk = chunkSize / pageSize
 
-	// youngChunks is how many of the newest chunks shelve only in large batches. Most of their keys are
+	// youngChunks is how many of the newest chunks spill only in large batches. Most of their keys are
 	// used by the time that so many more have been handed out.
 	youngChunks = 128
 
@@ -60,11 +61,11 @@ const (
 
 func (l *ledger) fork() ledger {
 	l.ownsApart = false
-	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Shelving: l.Shelving, arrears: l.arrears}
+	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Policy: l.Policy, arrears: l.arrears}
 }
 
-func (l *ledger) isShelved(k key) bool {
-	return int(k/pageSize) < len(l.pages) && l.pages[k/pageSize].shelved>>(k%pageSize)&1 != 0
+func (l *ledger) isSpilled(k key) bool {
+	return int(k/pageSize) < len(l.pages) && l.pages[k/pageSize].spilled>>(k%pageSize)&1 != 0
 }
 
 // get returns the zero record for a key that has none, as for noKey.
@@ -76,19 +77,19 @@ func (l *ledger) get(k key) record {
 }
 
 func (l *ledger) stored(k key) (r record) {
-	if l.isShelved(k) {
-		return l.fromShelf(k).record
+	if l.isSpilled(k) {
+		return l.fromSpillFile(k).record
 	}
 	l.read(k, &r)
 	return r
 }
 
-// fromShelf returns what is good until the next call.
-func (l *ledger) fromShelf(k key) *shelved {
+// fromSpillFile returns what is good until the next call.
+func (l *ledger) fromSpillFile(k key) *spilled {
 	if f, c, i := &l.fetched, &l.chunks[k/chunkSize], k%chunkSize; f.batch != c.lastBatch || f.index != i {
-		f.shelved, f.batch = findShelved(l.Shelf, c.lastBatch, i), c.lastBatch
+		f.spilled, f.batch = findSpilled(l.File, c.lastBatch, i), c.lastBatch
 	}
-	return &l.fetched.shelved
+	return &l.fetched.spilled
 }
 
 // part is good until the key next changes.
@@ -100,7 +101,7 @@ func (l *ledger) part(k key, kind partKind) string {
 }
 
 func (l *ledger) storedPart(k key, kind partKind) string {
-	if row, _ := l.row(k); row != nil && row[0]&hasAnnex != 0 || shelvedParts>>kind&1 != 0 && l.isShelved(k) {
+	if row, _ := l.row(k); row != nil && row[0]&hasAnnex != 0 || spilledParts>>kind&1 != 0 && l.isSpilled(k) {
 		var e entry
 		l.load(k, &e)
 		return e.parts[kind]
@@ -148,22 +149,22 @@ func (l *ledger) grow() {
 	}
 }
 
-// wantsShelving reports whether enough of a chunk is dead to pay for moving its rows.
+// wantsSpilling reports whether enough of a chunk is dead to pay for moving its rows.
 // The least is also what bounds the batches that a lookup may have to read.
-func (c *chunk) wantsShelving() bool {
-	return c.dead >= max(deadMin, (chunkSize-c.shelved)/8)
+func (c *chunk) wantsSpilling() bool {
+	return c.dead >= max(deadMin, (chunkSize-c.spilled)/8)
 }
 
-// shelveDue shelves what is dead in the chunks that want it, and tells ids. It is called between
+// spillDue spills what is dead in the chunks that want it, and tells ids. It is called between
 // writes, since a booking's record is dead for a moment before it gets its slots.
-func (l *ledger) shelveDue(ids *idTable) {
+func (l *ledger) spillDue(ids *idTable) {
 	due := l.due
 	if l.due = due[:0]; l.putOff {
 		return
 	}
 	for _, n := range due {
 		if l.chunks[n].dead > 0 {
-			l.shelve(n, ids)
+			l.spill(n, ids)
 		}
 	}
 	l.closeGaps()
@@ -207,35 +208,35 @@ func (l *ledger) moveSome() {
 	}
 }
 
-func (l *ledger) shelve(number int, ids *idTable) {
+func (l *ledger) spill(number int, ids *idTable) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, binary.AppendUvarint(l.scratch[:0], l.chunks[number].lastBatch)
 	l.fetchDead(new(prefetch.Batch), number)
-	var last shelved
+	var last spilled
 	var e entry
 	for n := first; n < first+pagesPerChunk; n++ {
 		moved := l.pages[n]
 		for dead := l.keysWith(n, known|active, known) &^ moved.noticed; dead != 0; dead &= dead - 1 {
 			k := key(n*pageSize + bits.TrailingZeros32(dead))
 			e.reset()
-			if l.load(k, &e); !e.isShelvable() {
+			if l.load(k, &e); !e.isSpillable() {
 				continue
 			}
-			next := shelved{k % chunkSize, e.record, e.parts[orders.part()], e.parts[needs.part()]}
+			next := spilled{k % chunkSize, e.record, e.parts[orders.part()], e.parts[needs.part()]}
 			batch, last = next.appendAfter(batch, &last), next
 			l.arena.giveBack(e.annex, e.annexBytes)
-			moved.shelved, c.shelved = moved.shelved|1<<(k%pageSize), c.shelved+1
+			moved.spilled, c.spilled = moved.spilled|1<<(k%pageSize), c.spilled+1
 		}
 		if moved != l.pages[n] {
-			l.moveRows(n, moved.shelved, c.isWide(n))
-			ids.dropShelved(n, moved.shelved)
+			l.moveRows(n, moved.spilled, c.isWide(n))
+			ids.dropSpilled(n, moved.spilled)
 		}
 	}
-	if c.dead, l.scratch = 0, batch; last != (shelved{}) {
-		c.lastBatch = l.Shelf.Put(batch) // as putBatch would
+	if c.dead, l.scratch = 0, batch; last != (spilled{}) {
+		c.lastBatch = l.File.Put(batch) // as putBatch would
 	}
 }
 
-// inMemory yields the records that are not shelved, in the order of their keys. Some are zero.
+// inMemory yields the records that are not spilled, in the order of their keys. Some are zero.
 func (l *ledger) inMemory(yield func(key, record) bool) {
 	for n := range l.pages {
 		for keys := l.keysWith(n, 0, 0); keys != 0; keys &= keys - 1 {
@@ -246,7 +247,7 @@ func (l *ledger) inMemory(yield func(key, record) bool) {
 	}
 }
 
-// all yields the records that are not zero, the shelved ones too, in no order.
+// all yields the records that are not zero, the spilled ones too, in no order.
 func (l *ledger) all() iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {
 		for k, r := range l.inMemory {
@@ -256,8 +257,8 @@ func (l *ledger) all() iter.Seq2[key, record] {
 		}
 		for n := range l.chunks {
 			var seen [chunkSize]bool
-			for at := range shelvedIn(l.Shelf, l.chunks[n].lastBatch) {
-				if k := key(n*chunkSize) + at.index; !seen[at.index] && l.isShelved(k) && !yield(k, at.record) {
+			for at := range spilledIn(l.File, l.chunks[n].lastBatch) {
+				if k := key(n*chunkSize) + at.index; !seen[at.index] && l.isSpilled(k) && !yield(k, at.record) {
 					return
 				}
 				seen[at.index] = true

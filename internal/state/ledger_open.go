@@ -29,7 +29,7 @@ func (l *ledger) open(own, booking key) {
 }
 
 func (l *ledger) openOne(e *openEntry, k key) {
-	if k != noKey && !l.isShelved(k) { // most commits that name a shelved id don't read its record
+	if k != noKey && !l.isSpilled(k) { // most commits that name a spilled id don't read its record
 		l.load(k, &e.entry)
 		e.keyPlusOne = k + 1
 	}

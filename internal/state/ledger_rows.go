@@ -31,21 +31,21 @@ const (
 	shortAnnex, shortAnnexBytes = 1 << 31, 8 // the former is set in its address
 	hasAnnex                    = tentative  // which no committed record is
 
-	// spilled is the status of a row whose record has a field that is too large, and so is wholly in the annex.
-	spilled schema.Status = 1<<statusBits - 1
+	// oversized is the status of a row whose record has a field that is too large, and so is wholly in the annex.
+	oversized schema.Status = 1<<statusBits - 1
 )
 
 var little = binary.LittleEndian
 
 // A ledgerPage has a bit for each of its keys in each of its sets.
 type ledgerPage struct {
-	rows             address // of the keys that are not shelved, or zero while all their entries are
-	shelved, noticed uint32
+	rows             address // of the keys that are not spilled, or zero while all their entries are
+	spilled, noticed uint32
 }
 
 func (c *chunk) isWide(page int) bool { return c.wide>>(page&(pagesPerChunk-1))&1 != 0 }
 
-func (p *ledgerPage) hasRow(k key) bool { return p.rows != 0 && p.shelved>>(k%pageSize)&1 == 0 }
+func (p *ledgerPage) hasRow(k key) bool { return p.rows != 0 && p.spilled>>(k%pageSize)&1 == 0 }
 
 func rowsEnd(keys uint32, wide bool) int {
 	size := rowBytes
@@ -55,10 +55,10 @@ func rowsEnd(keys uint32, wide bool) int {
 	return pageHeadBytes + bits.OnesCount32(keys)*size
 }
 
-func (p *ledgerPage) size(wide bool) int { return rowsEnd(^p.shelved, wide) }
+func (p *ledgerPage) size(wide bool) int { return rowsEnd(^p.spilled, wide) }
 
 func (p *ledgerPage) offset(k key, wide bool) int {
-	return rowsEnd(^p.shelved&(1<<(k%pageSize)-1), wide)
+	return rowsEnd(^p.spilled&(1<<(k%pageSize)-1), wide)
 }
 
 // row returns nil for a key that has none, as for noKey.
@@ -75,7 +75,7 @@ func (l *ledger) isBlank(k key) bool {
 	if row, _ := l.row(k); row != nil {
 		return little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0
 	}
-	return !l.isShelved(k)
+	return !l.isSpilled(k)
 }
 
 // fourthWord needs a row of a wide page.
@@ -89,7 +89,7 @@ func (l *ledger) keysWith(n int, flags, wanted byte) (found uint32) {
 	if p.rows == 0 {
 		return 0
 	}
-	for rows, at, keys := l.arena.read(p.rows), pageHeadBytes, ^p.shelved; keys != 0; at, keys = at+size, keys&(keys-1) {
+	for rows, at, keys := l.arena.read(p.rows), pageHeadBytes, ^p.spilled; keys != 0; at, keys = at+size, keys&(keys-1) {
 		found |= keys & -keys & uint32((int32(rows[at]&flags^wanted)-1)>>31)
 	}
 	return found
@@ -110,7 +110,7 @@ func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
 	r.start = schema.Minute(fromBase(field(first, startShift, startBits), c.start))
 }
 
-// read fills a zero record, unless that is shelved. It returns the address of any annex, a bit for each part in that, and where those begin.
+// read fills a zero record, unless that is spilled. It returns the address of any annex, a bit for each part in that, and where those begin.
 func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 	row, head := l.row(k)
 	if row == nil || little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0 { // as that of a new id is
@@ -156,27 +156,27 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 	p.noticed = p.noticed&^(1<<(k%pageSize)) | parts>>noticeList&1<<(k%pageSize)
 	const fitting = (1<<resourceBits-1)<<(flagBits+choiceBits) | (1<<rowChoiceBits-1)<<flagBits | rowFlags
 	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
-	spill := start>>startBits|uint64(uint32(r.owner>>ownerBits)|uint32(r.source>>annexSourceBits)|r.bits&^fitting) != 0 || r.status >= spilled
-	if spill {
-		first |= uint64(spilled) << rowFlagBits
+	isOversized := start>>startBits|uint64(uint32(r.owner>>ownerBits)|uint32(r.source>>annexSourceBits)|r.bits&^fitting) != 0 || r.status >= oversized
+	if isOversized {
+		first |= uint64(oversized) << rowFlagBits
 	} else {
 		first |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift | uint64(slot.choice)<<choiceShift | uint64(slot.resource)<<resourceShift
 	}
-	fits, head, wide := !spill && parts == 0, l.arena.writable(p.rows), c.isWide(n)
+	fits, head, wide := !isOversized && parts == 0, l.arena.writable(p.rows), c.isWide(n)
 	var third, fourth uint32
 	if fits {
 		third, fourth, fits = laterWords(r, c, (*[pageHeadBytes]byte)(head)[:])
 	}
 	if !fits || r.version != 0 && fourth != 0 && !wide {
 		var at address
-		at, room = l.newAnnex(r, spill, parts, size)
+		at, room = l.newAnnex(r, isOversized, parts, size)
 		first, third = first|hasAnnex, uint32(at)
 	} else if r.version != 0 {
 		at := l.arena.take(shortAnnexBytes)
 		little.PutUint64((*[shortAnnexBytes]byte)(l.arena.writable(at))[:], uint64(r.version)<<32|uint64(third))
 		first, third = first|hasAnnex, uint32(at)|shortAnnex
 	} else if fourth != 0 && !wide {
-		l.moveRows(n, p.shelved, true)
+		l.moveRows(n, p.spilled, true)
 		head, wide = l.arena.writable(p.rows), true
 	}
 	row := (*[rowBytes]byte)(unsafe.Add(head, p.offset(k, wide)))
@@ -202,20 +202,20 @@ func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bo
 	return uint32(order)<<seqBits | seq%(1<<seqBits), source | uint32(order>>orderBits)<<sourceBits | seq>>seqBits<<(32-highSeqBits), fits
 }
 
-// makeRow is for a key that has none. One that was shelved gets a row again.
+// makeRow is for a key that has none. One that was spilled gets a row again.
 func (l *ledger) makeRow(k key) {
 	n := int(k / pageSize)
 	for n >= len(l.pages) {
 		l.grow()
 	}
 	p, c := &l.pages[n], &l.chunks[k/chunkSize]
-	c.shelved -= uint16(p.shelved >> (k % pageSize) & 1)
-	l.moveRows(n, p.shelved&^(1<<(k%pageSize)), c.isWide(n))
+	c.spilled -= uint16(p.spilled >> (k % pageSize) & 1)
+	l.moveRows(n, p.spilled&^(1<<(k%pageSize)), c.isWide(n))
 }
 
 // noteDeath makes a chunk due if it now has enough dead records. A sweep finds those of a flood.
 func (l *ledger) noteDeath(number int, r *record) {
-	if c := &l.chunks[number]; !l.putOff && (c.wantsShelving() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0) {
+	if c := &l.chunks[number]; !l.putOff && (c.wantsSpilling() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0) {
 		l.due = append(l.due, number)
 	}
 }
@@ -231,16 +231,16 @@ func (c *chunk) setBases(r *record) {
 }
 
 // moveRows gives a page a new block, with rows for all but some keys. A page that is wide stays so.
-func (l *ledger) moveRows(n int, shelved uint32, wide bool) {
+func (l *ledger) moveRows(n int, spilled uint32, wide bool) {
 	p, c := &l.pages[n], &l.chunks[n/pagesPerChunk]
-	moved, wasWide := ledgerPage{shelved: shelved, noticed: p.noticed}, c.isWide(n)
-	if ^shelved != 0 {
+	moved, wasWide := ledgerPage{spilled: spilled, noticed: p.noticed}, c.isWide(n)
+	if ^spilled != 0 {
 		moved.rows = l.arena.take(moved.size(wide))
 		to := l.arena.write(moved.rows)[:moved.size(wide)]
 		if clear(to); p.rows != 0 {
 			from := l.arena.read(p.rows)
 			copy(to, from[:pageHeadBytes])
-			for kept := ^(shelved | p.shelved); kept != 0; kept &= kept - 1 {
+			for kept := ^(spilled | p.spilled); kept != 0; kept &= kept - 1 {
 				i := key(bits.TrailingZeros32(kept))
 				if to, from := to[moved.offset(i, wide):], from[p.offset(i, wasWide):]; wasWide {
 					*(*[wideRowBytes]byte)(to) = [wideRowBytes]byte(from)

@@ -11,11 +11,12 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
 )
 
 // Fields come in every width and at both ends of their range, and parts of every length come and go.
-// Meanwhile forks share the memory, that memory is used again, and dead records go to the shelf and come back.
+// Meanwhile forks share the memory, that memory is used again, and dead records go to the spill file and come back.
 func TestLedgerAgreesWithAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 0))
 	value := func() uint32 { return expect.OneOf(rng, 0, rng.Uint32N(8), rng.Uint32N(8), rng.Uint32()>>rng.IntN(32)) }
@@ -28,7 +29,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		want map[key]stored
 	}
 	const steps, keys = 90_000, (youngChunks + 64) * chunkSize
-	now, ids := copied{ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}, map[key]stored{}}, &idTable{pages: make([]page, 2*keys)}
+	now, ids := copied{ledger{Policy: spill.Policy{File: new(spill.Memory)}}, map[key]stored{}}, &idTable{pages: make([]page, 2*keys)}
 	var forks []copied
 	for step := range steps {
 		k := key(rng.IntN(1+step*2*keys/steps)) % expect.OneOf[key](rng, 4*chunkSize, 64*chunkSize, noKey)
@@ -43,7 +44,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		}
 		kind := rng.IntN(int(partKinds))
 		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), expect.OneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
-		if rng.IntN(8) == 0 { // as a cancel leaves it, which can go to the shelf with its parts
+		if rng.IntN(8) == 0 { // as a cancel leaves it, which can go to the spill file with its parts
 			want.status, want.bits, want.parts = schema.StatusCancelled, known|cancelled, [partKinds]string{}
 			want.parts[orders.part()], want.parts[needs.part()] = fmt.Sprint(step), strings.Repeat("n", rng.IntN(60))
 		}
@@ -56,16 +57,16 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		expect.Equal(t, "record", now.get(k), want.record)
 		now.close()
 		now.want[k] = want
-		if now.shelveDue(ids); step%15_000 == 0 {
+		if now.spillDue(ids); step%15_000 == 0 {
 			forks = append(forks, copied{now.fork(), maps.Clone(now.want)})
 		} else if step == steps/2+1 {
 			now.ledger = throughTape(t, &now.ledger)
 		}
 	}
-	expect.Equal(t, "something is shelved", now.chunks[0].shelved > 0, true)
+	expect.Equal(t, "something is shelved", now.chunks[0].spilled > 0, true)
 	withParts := 0
 	for k, want := range now.want {
-		if now.isShelved(k) && want.parts[needs.part()] != "" {
+		if now.isSpilled(k) && want.parts[needs.part()] != "" {
 			withParts++
 		}
 	}
@@ -90,7 +91,7 @@ func throughTape(t *testing.T, l *ledger) ledger {
 	out := tape.NewWriter(&file)
 	transferLedger(out, l)
 	expect.Equal(t, "error", out.Close(), nil)
-	loaded := ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}
+	loaded := ledger{Policy: spill.Policy{File: new(spill.Memory)}}
 	transferLedger(tape.NewReader(&io.LimitedReader{R: &file, N: int64(file.Len())}), &loaded)
 	return loaded
 }

@@ -8,20 +8,21 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/spill"
 )
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
-// that the garbage collector would have to follow. It reads the shelf only for an id that is
+// that the garbage collector would have to follow. It reads the spill file only for an id that is
 // there, or for the rare one with the same hash.
 type looseIDs struct {
 	groups []looseGroup // one for each pageSize ids, in order of arrival
 	// The index has its entries in the order of their hashes, each at its home or as soon after that as there is room.
 	// So a search for a new id ends long before the next vacancy, and growing is one pass in order.
-	index []looseEntry
-	homes int
-	total uint32
-	text  []byte // the spellings of the group that is filling; its bytes never change
-	shelf Shelf
+	index     []looseEntry
+	homes     int
+	total     uint32
+	text      []byte // the spellings of the group that is filling; its bytes never change
+	spillFile spill.File
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
 	tops [1024]uint64
@@ -29,11 +30,11 @@ type looseIDs struct {
 	marks [1024]uint64
 }
 
-// A looseGroup has the spellings of its ids in memory until one of their records is shelved.
-// From then on the shelf has them all, and memory only those that are still live.
+// A looseGroup has the spellings of its ids in memory until one of their records is spilled.
+// From then in the spill file has them all, and memory only those that are still live.
 type looseGroup struct {
 	spellings string // of the ids that are not dropped, each after its length
-	place     uint64 // on the shelf, or zero
+	place     uint64 // in the spill file, or zero
 	first     key
 	dropped   uint32 // a bit for each id
 }
@@ -96,7 +97,7 @@ func (l *looseIDs) spelling(number uint32) string {
 	g, wanted := &l.groups[number/pageSize], number%pageSize
 	spellings, dropped := g.spellings, g.dropped
 	if dropped>>wanted&1 != 0 {
-		spellings, dropped = l.shelf.Get(g.place), 0
+		spellings, dropped = l.spillFile.Get(g.place), 0
 	}
 	for i, spelling := range spellingsIn(spellings, dropped) {
 		if i == wanted {
@@ -113,17 +114,17 @@ func (l *looseIDs) whole(g *looseGroup) string {
 	if g.place == 0 {
 		return g.spellings
 	}
-	return l.shelf.Get(g.place)
+	return l.spillFile.Get(g.place)
 }
 
-// drop leaves some of the ids of a group to the shelf. It does nothing while the group fills.
+// drop leaves some of the ids of a group to the spill file. It does nothing while the group fills.
 func (l *looseIDs) drop(group, which uint32) {
 	g := &l.groups[group]
 	if which&^g.dropped == 0 || group >= l.total/pageSize {
 		return
 	}
 	if g.place == 0 {
-		g.place = l.shelf.Put([]byte(g.spellings))
+		g.place = l.spillFile.Put([]byte(g.spellings))
 	}
 	var kept []byte
 	for i, spelling := range spellingsIn(g.spellings, g.dropped) {

@@ -79,7 +79,7 @@ func (v *view) addToOrder(t schema.Target, edits []schema.OrderEntry) {
 		v.outranked, row = append(v.outranked, entryIn(row)), row[entryEnd(mem.Frozen(row), 0):]
 	}
 	v.rows.setExtra(orders, k, row)
-	v.spill(t, v.outranked)
+	v.fileOutranked(t, v.outranked)
 }
 
 // raise adds an edit to a row's entries, which are kept oldest first.

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 var theTender = schema.Target{Table: schema.ResourceTable, ID: "T"}
@@ -25,7 +26,7 @@ func everyForm(t *testing.T, s *Tables) []*Tables {
 	t.Helper()
 	var saved bytes.Buffer
 	expect.Equal(t, "error", s.WriteCheckpoint(&saved), nil)
-	restarted, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
+	restarted, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, spill.Policy{})
 	expect.Equal(t, "error", err, nil)
 	archived := s.Fork()
 	commit(t, archived, schema.Effect{Kind: schema.Archive, Before: 100})

@@ -49,8 +49,8 @@ func rowOfNode(id string) string {
 	return id
 }
 
-// spill files the entries that have left a row under their CLIENTs, and under their lines.
-func (v *view) spill(t schema.Target, left []schema.OrderEntry) {
+// fileOutranked files the entries that have left a row under their CLIENTs, and under their lines.
+func (v *view) fileOutranked(t schema.Target, left []schema.OrderEntry) {
 	byClient := func(i int) schema.OrderEntry {
 		return schema.OrderEntry{Parts: left[i].Parts, Client: left[i].Client, Counter: left[i].Counter}
 	}

@@ -294,7 +294,7 @@ func (l *ledger) fetchAnnexOf(q *prefetch.Batch, row *[rowBytes]byte) {
 	prefetch.Start(q, &annex[min(usualBytes, len(annex)-1)])
 }
 
-// fetchDead asks for what shelving a chunk will read.
+// fetchDead asks for what spilling a chunk will read.
 func (l *ledger) fetchDead(q *prefetch.Batch, chunk int) {
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchRows(q, n)

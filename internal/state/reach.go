@@ -12,7 +12,7 @@ import (
 // by its slots or by any answer. A base keeps those that have reached into open time.
 
 // reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
-// A dead record has that in itself, and so takes it to the shelf.
+// A dead record has that in itself, and so takes it to the spill file.
 func (r record) reach(extra string) schema.Minute {
 	end := schema.Minute(new(schema.ReadRow(extra)).Uint64())
 	if r.isDead() {

@@ -18,7 +18,7 @@ type listed struct {
 	span schema.Window
 }
 
-// workPerJoin is what it takes to find a booking's number, or the booking that has one. Both may be on the shelf.
+// workPerJoin is what it takes to find a booking's number, or the booking that has one. Both may be in the spill file.
 const workPerJoin = 30
 
 // A joiner holds back the changes that may be joined, until the list has seen all.

@@ -17,7 +17,7 @@ func appendRowName(b []byte, number string, l schema.Labels) []byte {
 }
 
 // homeOf returns the key among whose extras a request's row is, or could be put, or else noKey. Most requests have the id of
-// their only book for a number, and their row lies with that book's record, so that it goes to the shelf with it.
+// their only book for a number, and their row lies with that book's record, so that it goes to the spill file with it.
 func (v *view) homeOf(number string, l schema.Labels) key {
 	if k := v.namedHome(number, l); k != noKey {
 		return k
@@ -97,15 +97,15 @@ func (v *view) putRequestAt(k key, c *change, was, q *schema.RequestRow) {
 	v.row = value.AppendValue(binary.AppendUvarint(b, booking))
 	v.rows.setExtra(needs, k, v.row)
 	if q.IsOpen(0) {
-		v.spoolWant(q.Booking, labels, &value.Want)
+		v.listWant(q.Booking, labels, &value.Want)
 		for _, other := range q.Others {
-			v.spoolWant(other.Booking, labels, &other)
+			v.listWant(other.Booking, labels, &other)
 		}
 		if r := v.rows.record(key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, schema.Labels{})), &schema.RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
-		v.spoolWant(was.Booking, labels, &schema.Want{})
+		v.listWant(was.Booking, labels, &schema.Want{})
 	}
 }
 

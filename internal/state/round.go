@@ -66,7 +66,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 	}
 	t.indexed, t.names.owners.index = listIndex{}, listIndex{} // or else overlays would add to it
 	t.fleet.followMoves()
-	t.editIndex(len(t.edits.batches))
+	t.editIndex(len(t.edits.Places()))
 	r.writes, r.moves, r.moving = r.writes[:0], r.moves[:0], [movingWords]uint64{}
 	for i := range n {
 		w := write(i)

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
 // Tables are the state after some committed writes.
@@ -18,8 +19,8 @@ type Tables struct {
 	calendars []calendar // by resource
 	deferred  [][]byte   // by resource; see deferOrder
 	clients   clientOwners
-	wants     spool             // see wants.go
-	edits     spool             // see edits.go
+	wants     spill.List        // see wants.go
+	edits     spill.List        // see edits.go
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -45,19 +46,19 @@ type gap struct {
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
 	t.view = view{rows: t, names: &names{ids: newIDTable(nil), owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
-	t.SetShelving(Shelving{})
+	t.SetSpilling(spill.Policy{})
 	return t
 }
 
-// SetShelving needs tables to which nothing has been applied.
-func (t *Tables) SetShelving(s Shelving) {
+// SetSpilling needs tables to which nothing has been applied.
+func (t *Tables) SetSpilling(s spill.Policy) {
 	if len(t.ledger.chunks) > 0 {
-		panic("state: tables that are in use can't change their shelf")
+		panic("state: tables that are in use can't change their spill file")
 	}
-	if s.Shelf == nil {
-		s.Shelf = new(memoryShelf)
+	if s.File == nil {
+		s.File = new(spill.Memory)
 	}
-	t.ledger.Shelving, t.names.ids.loose.shelf = s, s.Shelf
+	t.ledger.Policy, t.names.ids.loose.spillFile = s, s.File
 }
 
 // Fork returns an independent copy, which shares memory until either side changes it.
@@ -72,7 +73,7 @@ func (t *Tables) Fork() *Tables {
 		fork.deferred[n] = slices.Clip(edits)
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
-	fork.wants, fork.edits = t.wants.fork(), t.edits.fork()
+	fork.wants, fork.edits = t.wants.Fork(), t.edits.Fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former, fork.register = t.season, t.forgotten, slices.Clip(t.former), t.register
 	return fork

@@ -155,13 +155,13 @@ func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSear
 	case *Overlay:
 		s.tables, overlaid = rows.base, rows.wants
 	}
-	if s.index = s.tables.wantIndex(now, len(s.tables.wants.batches)); f.Kind != "" && s.index.knowsKinds(v.fleet) {
+	if s.index = s.tables.wantIndex(now, len(s.tables.wants.Places())); f.Kind != "" && s.index.knowsKinds(v.fleet) {
 		s.kinds = s.index.kindSet(f.Kind)
 	}
 	if f.Labels != (schema.Labels{}) {
 		s.owners = make([]int8, v.names.owners.names.Len()+1)
 	}
-	for row := range wantRows(string(s.tables.wants.open)) {
+	for row := range wantRows(strings.Clone(s.tables.wants.Latest())) {
 		s.addLoose(&looseWant{wantRow: row})
 	}
 	for i := range overlaid {
@@ -187,7 +187,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 	x := s.index
 	var unranked []*wantSummary
 	mayList := func(w *wantSummary) bool {
-		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.replacedIn == 0 || int(w.replacedIn) > len(s.tables.wants.batches))
+		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.replacedIn == 0 || int(w.replacedIn) > len(s.tables.wants.Places()))
 	}
 	for _, w := range s.loose {
 		if mayList(&w.wantSummary) {
@@ -260,7 +260,7 @@ func (s *unfilledSearch) selects(o owner) bool {
 	return s.owners[o] > 0
 }
 
-// isFilled finds most of the requests that are filled, without reading from the shelf.
+// isFilled finds most of the requests that are filled, without reading from the spill file.
 func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 	if w.sibling == noKey {
 		return false
@@ -302,7 +302,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 	}
 	for x, i := s.index, s.index.latest(request); i >= 0; i = x.previous(i) {
 		s.spend(1)
-		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.batches) {
+		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.Places()) {
 			add(&w.wantSummary)
 		}
 	}

@@ -43,11 +43,11 @@ type wantRow struct {
 	fields  string // of the Want
 }
 
-// spoolWant adds one. Unless the want names its booking, it replaces the owner's last; see RequestRow.Others.
-func (v *view) spoolWant(booking string, labels owner, want *schema.Want) {
+// listWant adds one. Unless the want names its booking, it replaces the owner's last; see RequestRow.Others.
+func (v *view) listWant(booking string, labels owner, want *schema.Want) {
 	switch rows := v.rows.(type) {
 	case *Tables:
-		rows.spoolWantOf(v.names.ids.intern(booking), labels, want)
+		rows.listWantOf(v.names.ids.intern(booking), labels, want)
 	case *Overlay:
 		w := wantRow{v.names.ids.intern(booking), labels, string(want.Append(make([]byte, 0, 128)))}
 		before := len(rows.wants)
@@ -57,10 +57,9 @@ func (v *view) spoolWant(booking string, labels owner, want *schema.Want) {
 	}
 }
 
-func (t *Tables) spoolWantOf(booking key, labels owner, want *schema.Want) {
-	b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(t.wants.open, uint64(booking)), uint64(labels)))
-	t.wants.open = schema.EndText(want.Append(b), start)
-	t.wants.endRow(t.ledger.Shelving)
+func (t *Tables) listWantOf(booking key, labels owner, want *schema.Want) {
+	b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(booking)), uint64(labels)))
+	t.wants.Append(schema.EndText(want.Append(b), start), t.ledger.Policy)
 }
 
 // wantRows yields the rows of a batch.

@@ -12,7 +12,7 @@ import (
 	"emberline/internal/schema"
 )
 
-// A wantIndex orders the wants in the batches of a spool, and finds those of one request. Tables share it with their
+// A wantIndex orders the wants in the batches of a spill.List, and finds those of one request. Tables share it with their
 // forks. Only readers add to it, so it costs commits nothing.
 type wantIndex struct {
 	batches []uint64
@@ -63,13 +63,13 @@ func (o *Overlay) IndexWants(now schema.Minute) bool { return o.base.IndexWants(
 // IndexWants implements Reader.
 func (t *Tables) IndexWants(now schema.Minute) bool {
 	const batchesAtOnce = 4
-	return len(t.wantIndex(max(now, t.season.Before), batchesAtOnce).batches) >= len(t.wants.batches)
+	return len(t.wantIndex(max(now, t.season.Before), batchesAtOnce).batches) >= len(t.wants.Places())
 }
 
 // wantIndex returns the index, with up to so many more batches in it.
 func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 	x := t.names.wants
-	if x == nil || now < x.from || now > x.from+wantIndexLife || !t.wants.agrees(x.batches) || !x.knowsKinds(t.fleet) {
+	if x == nil || now < x.from || now > x.from+wantIndexLife || !t.wants.Agrees(x.batches) || !x.knowsKinds(t.fleet) {
 		const slack = 60 // so that a clock which is set back a little costs no new index
 		x = &wantIndex{from: max(now, slack) - slack, buckets: make([]int32, 1), kinds: map[string]kindSet{}}
 		t.names.wants = x
@@ -78,10 +78,10 @@ func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
 	}
 	var scratch schema.Want
-	for ; len(x.batches) < len(t.wants.batches) && more > 0; more-- {
+	for ; len(x.batches) < len(t.wants.Places()) && more > 0; more-- {
 		n := len(x.batches)
-		x.batches = append(x.batches, t.wants.batches[n])
-		for w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
+		x.batches = append(x.batches, t.wants.Places()[n])
+		for w := range wantRows(t.ledger.File.Get(x.batches[n])) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
 				if scratch.Booking == "" {

@@ -24,7 +24,7 @@ func (f *Folder) SaveCheckpoint(encode func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() // in case encode loses the shelf
+	defer file.Close() // in case encode loses the spill file
 	sum := xxhash.New()
 	if err = encode(io.MultiWriter(synced{file}, sum)); err == nil {
 		err = binary.Write(synced{file}, binary.LittleEndian, sum.Sum64())

@@ -18,7 +18,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/long"
-	"emberline/internal/state"
+	"emberline/internal/state/spill"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -71,7 +71,7 @@ func recordedFrames(b *testing.B, far bool, floodEnd bayou.CSN) (flood, steady [
 }
 
 // BenchmarkFollow does all that a replica does for a commit, but for TLS and its steps. It reports the
-// processor time for a flood, for the checkpoint and the shelving after it, and for 3,000 commits a second. The recording is in the
+// processor time for a flood, for the checkpoint and the spilling after it, and for 3,000 commits a second. The recording is in the
 // heap, so GOGC=30 and -cpu 1 make it collect about as often as a laptop does in a flood.
 func BenchmarkFollow(b *testing.B) {
 	if *recording == "" {
@@ -99,7 +99,7 @@ func follow(b *testing.B, far bool) {
 	for b.Loop() {
 		f := must(store.Open(b.TempDir(), "cluster", "laptop", math.MaxInt))
 		log, decoder := bayou.NewLog(&booking.Rules{}, 1, nil, func() time.Duration { return 0 }), wire.NewDecoder()
-		log.Tables().SetShelving(state.Shelving{Shelf: f.Shelf})
+		log.Tables().SetSpilling(spill.Policy{File: f.SpillFile})
 		take := func(frames [][]byte, gap time.Duration, unsavedMax int) {
 			for _, frame := range frames {
 				time.Sleep(gap)
@@ -111,14 +111,14 @@ func follow(b *testing.B, far bool) {
 				}
 			}
 		}
-		log.Tables().PaceShelving(true)
+		log.Tables().PaceSpilling(true)
 		took := timed("flood", func() { take(flood, 0, 64<<10) })
 		flooded := log.Head().Commit
 		b.ReportMetric(took*1e6/float64(flooded), "flood-cpu-s/million")
 		b.ReportMetric(timed("checkpoint", func() { check(f.SaveCheckpoint(log.Checkpoint().Encode)) }), "checkpoint-cpu-s")
 		b.ReportMetric(timed("shelving", func() {
 			for range 100 {
-				log.Tables().PaceShelving(false)
+				log.Tables().PaceSpilling(false)
 			}
 		}), "shelving-cpu-s")
 		if long.Sweeps() {

@@ -10,73 +10,73 @@ import (
 )
 
 const (
-	// scratchShelfBytes is how much one of a scratch's shelves takes. It is deleted once none of that is needed.
-	scratchShelfBytes = 16 << 20
-	scratchItemMax    = 1 << (shelfLengthBits - 1)
+	// scratchSpillFileBytes is how much one of a scratch's spill files takes. It is deleted once none of that is needed.
+	scratchSpillFileBytes = 16 << 20
+	scratchItemMax        = 1 << (spillFileLengthBits - 1)
 )
 
-// scratchShelves are those of a folder's scratches.
-type scratchShelves struct {
+// scratchSpillFiles are those of a folder's scratches.
+type scratchSpillFiles struct {
 	dir string
 
 	mu   sync.Mutex
-	open map[*Shelf]bool // nil once the folder is closed
+	open map[*SpillFile]bool // nil once the folder is closed
 }
 
-// A scratchShelf is reachable for as long as anything may be put there or read.
-type scratchShelf struct {
-	*Shelf
+// A scratchSpillFile is reachable for as long as anything may be put there or read.
+type scratchSpillFile struct {
+	*SpillFile
 	bytes int
 }
 
 // NewScratch returns a scratch that lasts no longer than the folder is open. It is not safe for concurrent use.
 // It keeps its bytes in memory if they would leave less than reserve free on the disk.
 func (f *Folder) NewScratch(reserve uint64) bayou.Scratch {
-	var last *scratchShelf
+	var last *scratchSpillFile
 	return func(data []byte) func() string {
-		if last == nil || last.bytes >= scratchShelfBytes {
+		if last == nil || last.bytes >= scratchSpillFileBytes {
 			free, err := FreeBytes(f.dir)
-			last = f.scratch.add(err == nil && free > reserve && free-reserve > 4*scratchShelfBytes)
+			last = f.scratch.add(err == nil && free > reserve && free-reserve > 4*scratchSpillFileBytes)
 		}
-		shelf, places := last, make([]uint64, 0, 1)
+		spillFile, places := last, make([]uint64, 0, 1)
 		for item := range slices.Chunk(data, scratchItemMax) {
-			places = append(places, shelf.Put(item))
+			places = append(places, spillFile.Put(item))
 		}
-		shelf.bytes += len(data)
+		spillFile.bytes += len(data)
 		return func() string {
-			defer runtime.KeepAlive(shelf)
+			defer runtime.KeepAlive(spillFile)
 			items := make([]string, len(places))
 			for i, place := range places {
-				items[i] = shelf.Get(place)
+				items[i] = spillFile.Get(place)
 			}
 			return strings.Join(items, "")
 		}
 	}
 }
 
-func (s *scratchShelves) add(onDisk bool) *scratchShelf {
+func (s *scratchSpillFiles) add(onDisk bool) *scratchSpillFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	shelf := &scratchShelf{Shelf: &Shelf{dir: s.dir, writeAt: shelfPiece, closed: !onDisk || s.open == nil}}
-	if !shelf.closed { // or else it writes nothing
-		s.open[shelf.Shelf] = true
-		runtime.AddCleanup(shelf, s.remove, shelf.Shelf)
+	spillFile := &scratchSpillFile{SpillFile: &SpillFile{dir: s.dir, writeAt: spillFilePiece, closed: !onDisk || s.open == nil}}
+	if !spillFile.closed { // or else it writes nothing
+		s.open[spillFile.SpillFile] = true
+		runtime.AddCleanup(spillFile, s.remove, spillFile.SpillFile)
 	}
-	return shelf
+	return spillFile
 }
 
-func (s *scratchShelves) remove(shelf *Shelf) {
-	shelf.close() // a second time does no harm
+func (s *scratchSpillFiles) remove(spillFile *SpillFile) {
+	spillFile.close() // a second time does no harm
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.open, shelf)
+	delete(s.open, spillFile)
 }
 
-func (s *scratchShelves) close() {
+func (s *scratchSpillFiles) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for shelf := range s.open {
-		shelf.close()
+	for spillFile := range s.open {
+		spillFile.close()
 	}
 	s.open = nil
 }

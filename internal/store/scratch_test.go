@@ -19,20 +19,20 @@ func TestAScratchKeepsJustTheFilesThatCanStillBeRead(t *testing.T) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 			runtime.GC()
-			if files, _ := filepath.Glob(filepath.Join(dir, shelfPrefix+"*")); len(files) == want {
+			if files, _ := filepath.Glob(filepath.Join(dir, spillFilePrefix+"*")); len(files) == want {
 				return
 			} else if time.Now().After(deadline) {
 				t.Fatalf("there are %d files, not %d", len(files), want)
 			}
 		}
 	}
-	scratch, large := f.NewScratch(0), bytes.Repeat([]byte("abc"), scratchShelfBytes/3+1)
-	first, second := scratch(large), scratch(large[1:2*shelfPiece])
+	scratch, large := f.NewScratch(0), bytes.Repeat([]byte("abc"), scratchSpillFileBytes/3+1)
+	first, second := scratch(large), scratch(large[1:2*spillFilePiece])
 	withoutRoom := f.NewScratch(math.MaxUint64)(large)
 	if expectFiles(2); withoutRoom() != string(large) || first() != string(large) {
 		t.Error("an item that takes several places has changed")
 	}
-	if expectFiles(1); second() != string(large[1:2*shelfPiece]) {
+	if expectFiles(1); second() != string(large[1:2*spillFilePiece]) {
 		t.Error("the second item has changed")
 	}
 	if err := f.Close(); err != nil {

@@ -68,18 +68,18 @@ func (d *disk) crash(c chance) {
 	}
 }
 
-// A shelf is a state.Shelf. It is never synced, so all of it goes with its process.
-type shelf struct {
+// A spill file is a spill.File. It is never synced, so all of it goes with its process.
+type spillFile struct {
 	world *world
 	items []string
 }
 
-func (s *shelf) Put(data []byte) (place uint64) {
+func (s *spillFile) Put(data []byte) (place uint64) {
 	s.items = append(s.items, string(data))
 	return uint64(len(s.items))
 }
 
-func (s *shelf) Get(place uint64) string {
+func (s *spillFile) Get(place uint64) string {
 	s.world.tally["reads of a shelf"]++
 	return s.items[place-1]
 }

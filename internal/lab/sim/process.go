@@ -13,7 +13,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/replica/flush"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/state/spill"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )

@@ -15,6 +15,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/spill"
 	"emberline/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (l *ledger) noteSeason() error {
 	for _, row := range l.tables.Condense() {
 		rows = append(rows, string(row))
 	}
-	s.base = must(state.LoadBase(slices.Values(rows), state.Shelving{}))
+	s.base = must(state.LoadBase(slices.Values(rows), spill.Policy{}))
 	l.seasons[l.head()] = s
 	l.tally["seasons archived"]++
 	return l.checkOpenTime(s.base, l.tables, s.before)

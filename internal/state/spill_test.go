@@ -12,17 +12,23 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/long"
 	"emberline/internal/schema"
+	"emberline/internal/state/spill"
 )
 
-// A countingShelf counts reads.
-type countingShelf struct {
-	memoryShelf
+// A countingSpillFile counts reads.
+type countingSpillFile struct {
+	items []string
 	reads int
 }
 
-func (s *countingShelf) Get(place uint64) string {
+func (s *countingSpillFile) Put(data []byte) uint64 {
+	s.items = append(s.items, string(data))
+	return uint64(len(s.items))
+}
+
+func (s *countingSpillFile) Get(place uint64) string {
 	s.reads++
-	return s.memoryShelf.Get(place)
+	return s.items[place-1]
 }
 
 // A churn is uneven traffic that leaves few of its writes live. Clients differ a thousandfold in
@@ -30,14 +36,14 @@ func (s *countingShelf) Get(place uint64) string {
 // of bookings of any age.
 type churn struct {
 	*rand.Rand
-	tables  *Tables
-	shelf   *countingShelf
-	busy    *rand.Zipf
-	clients [2400]struct{ life, counter int }
-	uuidPct int
-	live    []string
-	commits uint64
-	minute  schema.Minute
+	tables    *Tables
+	spillFile *countingSpillFile
+	busy      *rand.Zipf
+	clients   [2400]struct{ life, counter int }
+	uuidPct   int
+	live      []string
+	commits   uint64
+	minute    schema.Minute
 
 	want map[string]*fate // if it is to be checked
 }
@@ -52,9 +58,9 @@ type fate struct {
 const churnFleet = 4900
 
 func newChurn(tb testing.TB, uuidPct int, want map[string]*fate) *churn {
-	c := &churn{Rand: rand.New(rand.NewPCG(7, 0)), tables: New(), shelf: new(countingShelf), uuidPct: uuidPct, want: want}
+	c := &churn{Rand: rand.New(rand.NewPCG(7, 0)), tables: New(), spillFile: new(countingSpillFile), uuidPct: uuidPct, want: want}
 	c.busy = rand.NewZipf(c.Rand, 1.2, 8, uint64(len(c.clients)-1))
-	c.tables.SetShelving(Shelving{Shelf: c.shelf})
+	c.tables.SetSpilling(spill.Policy{File: c.spillFile})
 	for i := range churnFleet {
 		c.commit(tb, fmt.Sprint("fleet:", i), schema.Result{Outcome: schema.Applied, By: "office", Effects: []schema.Effect{put(fmt.Sprint("T-", i))}})
 	}
@@ -144,7 +150,7 @@ func (c *churn) check(t *testing.T, tables *Tables) {
 	}
 }
 
-// heap returns the bytes that the tables take without their shelf, and uses them up.
+// heap returns the bytes that the tables take without their spill file, and uses them up.
 func (c *churn) heap() float64 {
 	measure := func() float64 {
 		var m runtime.MemStats
@@ -152,7 +158,7 @@ func (c *churn) heap() float64 {
 		runtime.ReadMemStats(&m)
 		return float64(m.HeapAlloc)
 	}
-	c.shelf.items = nil
+	c.spillFile.items = nil
 	with := measure()
 	c.tables = nil
 	without := measure()
@@ -160,7 +166,7 @@ func (c *churn) heap() float64 {
 	return with - without
 }
 
-func TestShelvedIDsKeepTheirAnswers(t *testing.T) {
+func TestSpilledIDsKeepTheirAnswers(t *testing.T) {
 	long.Only(t)
 	c := newChurn(t, 20, map[string]*fate{})
 	c.run(t, 150_000, 40_000)
@@ -168,7 +174,7 @@ func TestShelvedIDsKeepTheirAnswers(t *testing.T) {
 	for id, f := range c.want {
 		earlier.want[id] = new(*f)
 	}
-	for i := 0; i < churnFleet; i += 7 { // these are on the shelf by now
+	for i := 0; i < churnFleet; i += 7 { // these are in the spill file by now
 		c.commit(t, fmt.Sprint("fleet:", i), schema.Result{Outcome: schema.Conflict})
 	}
 	c.run(t, 100_000, 0)
@@ -178,13 +184,13 @@ func TestShelvedIDsKeepTheirAnswers(t *testing.T) {
 	var file bytes.Buffer
 	expect.Equal(t, "error", c.tables.WriteCheckpoint(&file), nil)
 	var err error
-	c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, Shelving{})
+	c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, spill.Policy{})
 	expect.Equal(t, "error", err, nil)
 	c.run(t, 50_000, 0)
 	c.check(t, c.tables)
 }
 
-func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
+func TestNewIDsAndLiveBookingsNeedNoSpillFile(t *testing.T) {
 	const writes = 200_000
 	c := newChurn(t, 20, nil)
 	c.run(t, writes, writes/5)
@@ -195,8 +201,8 @@ func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
 		c.tables.Claims(fmt.Sprint("T-", i), schema.Window{Start: 0, End: schema.MinuteMax}, writes)
 	}
 	// Two UUIDs may have the same hash.
-	if len(c.shelf.items) == 0 || c.shelf.reads > 10 {
-		t.Errorf("%d reads of the %d things on the shelf", c.shelf.reads, len(c.shelf.items))
+	if len(c.spillFile.items) == 0 || c.spillFile.reads > 10 {
+		t.Errorf("%d reads of the %d things in the spill file", c.spillFile.reads, len(c.spillFile.items))
 	}
 }
 
@@ -221,12 +227,12 @@ func BenchmarkChurn(b *testing.B) {
 				for b.Loop() {
 					c := newChurn(b, uuidPct, nil)
 					c.run(b, writes, 2e6)
-					shelved := 0
-					for _, item := range c.shelf.items {
-						shelved += len(item)
+					spilled := 0
+					for _, item := range c.spillFile.items {
+						spilled += len(item)
 					}
-					b.ReportMetric(float64(shelved)/1e6, "shelf-MB")
-					b.ReportMetric(float64(c.shelf.reads), "shelf-reads")
+					b.ReportMetric(float64(spilled)/1e6, "shelf-MB")
+					b.ReportMetric(float64(c.spillFile.reads), "shelf-reads")
 					b.ReportMetric(c.heap()/1e6, "heap-MB")
 				}
 			})

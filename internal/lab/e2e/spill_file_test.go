@@ -14,10 +14,10 @@ import (
 	"emberline/internal/long"
 )
 
-// deadWrites are enough for a voter to take a checkpoint, and for the first to reach a shelf's file.
+// deadWrites are enough for a voter to take a checkpoint, and for the first to reach a spill file's file.
 const deadWrites = 140_000
 
-func TestOldWritesOutlastTheShelfAndTheCheckpoint(t *testing.T) {
+func TestOldWritesOutlastTheSpillFileAndTheCheckpoint(t *testing.T) {
 	long.Only(t)
 	const voter, server = "voter-1", "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
@@ -50,15 +50,15 @@ func TestOldWritesOutlastTheShelfAndTheCheckpoint(t *testing.T) {
 		}
 	}
 
-	// Even the only voter mends a lost shelf by itself, and refuses no write meanwhile.
+	// Even the only voter mends a lost spill file by itself, and refuses no write meanwhile.
 	for _, name := range []string{server, voter} {
 		expectOldWrites(name)
 		r, stop := l.replica(name), l.keepWriting(name, "busy-"+name)
-		shelves, _ := filepath.Glob(filepath.Join(r.Dir, "shelf-*"))
-		if len(shelves) != 1 {
-			t.Fatalf("%s has the shelves %v", name, shelves)
+		spillFiles, _ := filepath.Glob(filepath.Join(r.Dir, "shelf-*"))
+		if len(spillFiles) != 1 {
+			t.Fatalf("%s has the shelves %v", name, spillFiles)
 		}
-		l.must(os.Truncate(shelves[0], 0))
+		l.must(os.Truncate(spillFiles[0], 0))
 		expectOldWrites(name)
 		writes = append(writes, stop()...)
 		if now := l.replica(name); now.PID != r.PID || !now.Running || !strings.Contains(l.logOf(name), "shelf") {

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// fillShelf puts a few pieces' worth on a shelf, reads all of it back, and returns the first place.
-func fillShelf(t *testing.T, s *Shelf, tag string) uint64 {
+// fillSpillFile puts a few pieces' worth in a spill file, reads all of it back, and returns the first place.
+func fillSpillFile(t *testing.T, s *SpillFile, tag string) uint64 {
 	item := func(i int) string { return strings.Repeat(fmt.Sprint(tag, i), i%500) }
 	var places []uint64
 	for i := range 1000 {
@@ -29,55 +29,55 @@ func fillShelf(t *testing.T, s *Shelf, tag string) uint64 {
 	return places[0]
 }
 
-func TestAShelfGivesBackWhatWasPut(t *testing.T) {
+func TestASpillFileGivesBackWhatWasPut(t *testing.T) {
 	dir := t.TempDir()
-	s := newShelf(dir)
+	s := newSpillFile(dir)
 	var users sync.WaitGroup
 	for _, tag := range []string{"a", "b", "c"} {
-		users.Go(func() { fillShelf(t, s, tag) })
+		users.Go(func() { fillSpillFile(t, s, tag) })
 	}
-	if users.Wait(); len(s.unwritten) >= shelfPiece {
+	if users.Wait(); len(s.unwritten) >= spillFilePiece {
 		t.Errorf("%d bytes are still in memory", len(s.unwritten))
 	}
 	s.file.Close() // as in a crash
-	s = newShelf(dir)
+	s = newSpillFile(dir)
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the next start leaves %v", left)
 	}
-	fillShelf(t, s, "d")
+	fillSpillFile(t, s, "d")
 	s.close()
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("closing leaves %v", left)
 	}
 }
 
-func TestAShelfKeepsWhatTheDiskRefuses(t *testing.T) {
+func TestASpillFileKeepsWhatTheDiskRefuses(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not yet")
-	s := newShelf(dir)
+	s := newSpillFile(dir)
 	defer s.close()
-	first := fillShelf(t, s, "a")
+	first := fillSpillFile(t, s, "a")
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if fillShelf(t, s, "b"); len(s.unwritten) >= shelfPiece || s.Get(first) != "" {
+	if fillSpillFile(t, s, "b"); len(s.unwritten) >= spillFilePiece || s.Get(first) != "" {
 		t.Errorf("%d bytes are still in memory", len(s.unwritten))
 	}
 }
 
-func TestADamagedShelfGivesNoAnswer(t *testing.T) {
+func TestADamagedSpillFileGivesNoAnswer(t *testing.T) {
 	for name, damage := range map[string]func(*os.File) error{
 		"cut short": func(f *os.File) error { return f.Truncate(2) },
 		"zeroed":    func(f *os.File) error { _, err := f.WriteAt(make([]byte, 4096), 0); return err },
 	} {
-		s := newShelf(t.TempDir())
-		first := fillShelf(t, s, "a")
+		s := newSpillFile(t.TempDir())
+		first := fillSpillFile(t, s, "a")
 		if err := damage(s.file); err != nil {
 			t.Fatal(err)
 		}
 		defer s.close()
 		func() {
 			defer func() {
-				if err, _ := recover().(error); !errors.Is(err, ErrShelfLost) {
+				if err, _ := recover().(error); !errors.Is(err, ErrSpillFileLost) {
 					t.Errorf("%s: the read ended with %v", name, err)
 				}
 			}()
