@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // An Entry is a committed write: its name, its id, and the result that the primary recorded.
@@ -76,10 +76,10 @@ type Block struct {
 	// Packed is the encoding of the block without its Requests, if that is at hand. It is
 	// stored and passed on without being encoded again.
 	Packed []byte
-	// Glossary is what Packed refers to, unless that stands alone.
-	Glossary *state.Glossary
+	// Dictionary is what Packed refers to, unless that stands alone.
+	Dictionary *numbered.Dictionary
 	// Numbered has the same entries as numbers, if those are at hand. It is good only until the block has been committed and stored.
-	Numbered *state.Numbered
+	Numbered *numbered.Commits
 	// Lent is set if the entries and their texts lie in memory that will be used again, once the step that
 	// receives the block has returned. Whoever needs any of them for longer calls Kept.
 	Lent *Loan
@@ -91,7 +91,7 @@ type Block struct {
 // A Loan is the memory of a block that is Lent. A flood of commits would otherwise be most of a laptop's garbage.
 type Loan struct {
 	Texts    []byte
-	Numbered state.Numbered
+	Numbered numbered.Commits
 	Entries  []Entry
 }
 

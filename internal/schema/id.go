@@ -112,3 +112,45 @@ func (u UUID) Append(text []byte) []byte {
 }
 
 func (u UUID) String() string { return string(u.Append(make([]byte, 0, UUIDLength))) }
+
+// A packed id is an id as it is kept. That of a UUID is PackedUUID and its 16 bytes. Any other id follows PackedText as it is.
+const (
+	PackedUUID = "u"
+	PackedText = "o"
+)
+
+// PackedIDRoom is enough for most ids, so that packing one allocates nothing.
+const PackedIDRoom = 64
+
+// AppendPackedID appends an id in its packed form.
+func AppendPackedID(b []byte, id string) []byte {
+	if uuid, ok := ParseUUID(id); ok {
+		return append(append(b, PackedUUID...), uuid[:]...)
+	}
+	return append(append(b, PackedText...), id...)
+}
+
+// UnpackID returns the id that a packed one stands for.
+func UnpackID(spelling string) string {
+	if len(spelling) == 1+len(UUID{}) && spelling[:1] == PackedUUID {
+		return UUID([]byte(spelling[1:])).String()
+	}
+	return spelling[min(1, len(spelling)):]
+}
+
+// AppendUnpackedID appends the id that a packed one stands for.
+func AppendUnpackedID(b []byte, spelling string) []byte {
+	if spelling[:1] == PackedUUID {
+		return UUID([]byte(spelling[1:])).Append(b)
+	}
+	return append(b, spelling[1:]...)
+}
+
+// IsPackedID reports whether a text is the packed form of an id without a counter.
+func IsPackedID(text string) bool {
+	if id, ok := strings.CutPrefix(text, PackedText); ok {
+		_, isUUID := ParseUUID(id)
+		return !isUUID && !IsCounted(id)
+	}
+	return len(text) == 1+len(UUID{}) && text[:1] == PackedUUID
+}

@@ -17,6 +17,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/state"
 	"emberline/internal/state/spill"
 )
@@ -123,10 +124,10 @@ func (h *history) mustHave(lines int, kinds ...schema.EffectKind) {
 }
 
 // numbered returns the log in blocks, as a camp's server passes it on.
-func (h *history) numbered() (blocks []*state.Numbered) {
-	var numberer state.Numberer
+func (h *history) numbered() (blocks []*numbered.Commits) {
+	var numberer numbered.Numberer
 	for entries := range slices.Chunk(h.entries, bayou.BlockEntriesMax) {
-		n := new(state.Numbered)
+		n := new(numbered.Commits)
 		numberer.Number(n, len(entries), (&bayou.Block{Entries: entries}).Entry)
 		blocks = append(blocks, n)
 	}
@@ -146,7 +147,7 @@ func (s *roomySpillFile) Get(place uint64) string {
 	return string(s.items[place>>20-1:][:place%(1<<20)])
 }
 
-func follow(tb testing.TB, t *state.Tables, blocks []*state.Numbered) {
+func follow(tb testing.TB, t *state.Tables, blocks []*numbered.Commits) {
 	for _, n := range blocks {
 		if _, err := t.ApplyNumbered(t.Head()+1, n); err != nil {
 			tb.Fatal(err)

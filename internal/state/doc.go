@@ -8,7 +8,7 @@
 //
 // There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
 // keeps a record for each key, fleet.go has the resources, and calendar.go has their claims.
-// follow.go applies commits from numbers, which numbered.go and glossary.go define.
+// follow.go applies commits from numbers, which numbered.go and dictionary.go define.
 // The few holds and service windows are plain rows, in hold.go and service.go.
 // What is left of writes that hold nothing goes out of memory; see ledger_spill.go.
 // A season ends in archive.go, and base.go has what is left of it.

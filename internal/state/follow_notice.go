@@ -36,16 +36,16 @@ func (f *follower) packNotice(s *followStep, in *schema.RowReader) {
 	}
 	in.Require(start&labels == 0 && kind <= schema.Diverted && kind != schema.Early)
 	var now schema.Window
-	u.slots = mem.Resize(u.slots, int(s.slots))
-	for i, slot := range f.from.slotsOf(s.numberedCommit) {
-		u.slots[i], now = schema.Slot{Resource: f.from.glossary.textAt(f.meanings.resources[slot.resource].span), Window: slot.Window, Choice: int(slot.choice)}, now.Joined(slot.Window)
+	u.slots = mem.Resize(u.slots, int(s.Slots))
+	for i, slot := range f.from.SlotsOf(s.Commit) {
+		u.slots[i], now = schema.Slot{Resource: f.from.Dictionary().TextAt(f.meanings.resources[slot.Resource].span), Window: slot.Window, Choice: int(slot.Choice)}, now.Joined(slot.Window)
 	}
 	count, lasts := in.Count(schema.AnswersMax), schema.Minute(0)
 	var was schema.Window
 	b := append(p.body[:0], in.Span(from, in.Offset())...)
 	p.reach = 0
 	for range count {
-		flags, source, seq, commit := in.Byte(), u.source, s.seq, uint64(0)
+		flags, source, seq, commit := in.Byte(), u.source, s.Seq, uint64(0)
 		if flags&schema.AnswerOwn == 0 {
 			source, seq, commit = f.readSource(in), in.Uint64(), in.Uint64()
 		}

@@ -3,65 +3,66 @@ package state
 import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 )
 
 // readChange sets f.current as read and findKeys would from the text of a commit, but for fields that its effects don't use.
 // It reports false if the commit is malformed, or has a later effect that may not fit.
 func (f *follower) readChange(s *followStep, commit uint64) bool {
 	c := &f.current
-	c.Outcome, c.Cause, c.Need, c.By, c.At = s.outcome, s.cause, s.flags%schema.ResultGiven, f.by(s), s.at
-	c.Position, c.Given, c.commit, c.key = schema.Position{Stream: f.from.glossary.stream(s.stream), Seq: s.seq}, schema.Credentials{}, commit, s.own
-	if s.flags&schema.ResultGiven != 0 {
+	c.Outcome, c.Cause, c.Need, c.By, c.At = s.Outcome, s.Cause, s.Flags%schema.ResultGiven, f.by(s), s.At
+	c.Position, c.Given, c.commit, c.key = schema.Position{Stream: f.from.Dictionary().Stream(s.Stream), Seq: s.Seq}, schema.Credentials{}, commit, s.own
+	if s.Flags&schema.ResultGiven != 0 {
 		c.Given = f.names.sources.list[f.source(s)].Credentials
 	}
-	c.clientNoted = s.has(formCounted) && f.meanings.clients[s.client].noted
-	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
-	if c.id, c.grants = mem.Frozen(f.ids), f.grantsOf(s); cap(c.Effects) < int(s.effects) {
-		c.Effects = make([]schema.Effect, s.effects)
+	c.clientNoted = s.Has(numbered.FormCounted) && f.meanings.clients[s.Client].noted
+	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)
+	if c.id, c.grants = mem.Frozen(f.ids), f.grantsOf(s); cap(c.Effects) < int(s.Effects) {
+		c.Effects = make([]schema.Effect, s.Effects)
 	}
-	c.Effects = c.Effects[:s.effects]
+	c.Effects = c.Effects[:s.Effects]
 	return f.readFirstEffect(s, &c.Effects[0]) && f.readLaterEffects(s)
 }
 
 func (f *follower) readFirstEffect(s *followStep, e *schema.Effect) bool {
-	c, g, in := &f.current, f.from.glossary, schema.ReadRow(noTail)
-	if s.has(formTail) {
-		in = schema.ReadRow(f.from.text(s.tail, s.rest))
+	c, g, in := &f.current, f.from.Dictionary(), schema.ReadRow(numbered.NoTail)
+	if s.Has(numbered.FormTail) {
+		in = schema.ReadRow(f.from.Tail(s.Commit))
 	}
-	if s.has(formPut) {
-		e.Kind, e.Resource.ID, c.booking = schema.PutResource, g.text(resourceTerm, s.target), noKey
+	if s.Has(numbered.FormPut) {
+		e.Kind, e.Resource.ID, c.booking = schema.PutResource, g.Text(numbered.ResourceTerm, s.Target), noKey
 		in.ResourceFields(&e.Resource)
 		return in.Done() && c.MayHave(e)
 	}
-	if e.Kind, e.Booking, c.booking = schema.PutBooking, "", s.key; s.has(formTarget) {
+	if e.Kind, e.Booking, c.booking = schema.PutBooking, "", s.key; s.Has(numbered.FormTarget) {
 		from := len(f.ids)
-		f.ids = f.from.appendBooking(f.ids, s.numberedCommit)
+		f.ids = f.from.AppendBookingOf(f.ids, s.Commit)
 		e.Booking = mem.Frozen(f.ids[from:])
 	}
-	e.SetRowFlags(s.row)
-	e.Crew, e.Incident, e.Slots = g.text(crewTerm, s.crew), g.text(incidentTerm, s.incident), e.Slots[:0]
-	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		e.Slots = append(e.Slots, schema.Slot{Resource: g.text(resourceTerm, slot.resource), Window: slot.Window, Choice: int(slot.choice)})
+	e.SetRowFlags(s.Row)
+	e.Crew, e.Incident, e.Slots = g.Text(numbered.CrewTerm, s.Crew), g.Text(numbered.IncidentTerm, s.Incident), e.Slots[:0]
+	for _, slot := range f.from.SlotsOf(s.Commit) {
+		e.Slots = append(e.Slots, schema.Slot{Resource: g.Text(numbered.ResourceTerm, slot.Resource), Window: slot.Window, Choice: int(slot.Choice)})
 	}
 	if f.hadTail {
 		e.Note, e.Owner, e.Maker, e.Noted, e.Version, e.Made, e.Request = "", "", "", "", "", 0, ""
 	}
-	if f.hadTail = s.has(formTail) || s.row >= schema.RowRare; f.hadTail {
-		in.BookingTail(e, s.row)
+	if f.hadTail = s.Has(numbered.FormTail) || s.Row >= schema.RowRare; f.hadTail {
+		in.BookingTail(e, s.Row)
 	}
 	return (in.Done() || !f.hadTail) && c.MayHave(e)
 }
 
 func (f *follower) readLaterEffects(s *followStep) bool {
 	c := &f.current
-	if c.Attributes = ""; s.effects == 1 && !s.has(formRest) {
+	if c.Attributes = ""; s.Effects == 1 && !s.Has(numbered.FormRest) {
 		return true
 	}
-	in := schema.ReadRow(f.from.text(s.rest, s.end))
+	in := schema.ReadRow(f.from.Rest(s.Commit))
 	for i := 1; i < len(c.Effects); i++ {
 		e := &c.Effects[i]
-		if i == 1 && s.has(formOrder) {
-			e.Kind, e.Parts, e.Lines = schema.Order, s.parts, append(e.Lines[:0], f.from.linesOf(s.numberedCommit)...)
+		if i == 1 && s.Has(numbered.FormOrder) {
+			e.Kind, e.Parts, e.Lines = schema.Order, s.Parts, append(e.Lines[:0], f.from.LinesOf(s.Commit)...)
 		} else if e.Kind = schema.EffectKind(in.Byte()); e.Kind.OnNotices() {
 			fields := schema.ReadRow(in.Text())
 			in.Require(fields.Effect(e) && fields.Done())

@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 )
 
 // Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
@@ -39,14 +40,14 @@ type usualCommit struct {
 // applyUsual reports false if it has left the commit alone.
 func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	u, l := &f.usual, &f.ledger
-	if s.row&schema.RowChanged == 0 || s.outcome >= schema.Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
+	if s.Row&schema.RowChanged == 0 || s.Outcome >= schema.Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
 		return false
 	}
-	e, status := &u.entry, schema.Status(s.row&schema.StatusFlags)
+	e, status := &u.entry, schema.Status(s.Row&schema.StatusFlags)
 	own := record{order: uint32(commit), bits: known}
 	if e.reset(); u.booking == "" {
 		e.record = own
-	} else if own = f.ownRecord(own, s.outcome, s.cause, u.by); status == schema.StatusRefused || !f.loadUsual(s.key, e) {
+	} else if own = f.ownRecord(own, s.Outcome, s.Cause, u.by); status == schema.StatusRefused || !f.loadUsual(s.key, e) {
 		return false
 	}
 	if f.firstTaken(s.key, u.grants) >= 0 {
@@ -60,8 +61,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	}
 	r.setRow(u.labels, status, s.key, s.own)
 	notices := e.parts[noticeList]
-	if s.row&schema.RowKnown != 0 {
-		r.source, r.seq, notices = u.source, uint32(s.seq), ""
+	if s.Row&schema.RowKnown != 0 {
+		r.source, r.seq, notices = u.source, uint32(s.Seq), ""
 	}
 	if len(u.notice.row) > 0 {
 		notices = mem.Frozen(u.notice.row)
@@ -87,8 +88,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.writes.key(s.own)
 		f.noteEdit(s.key, commit)
 	}
-	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !s.rowIsCounted()) && endOfGrants(u.grants) > f.season.Before {
-		f.nameRequest(or(u.booking, u.id), f.from.glossary.text(incidentTerm, s.incident), u.tail.Request)
+	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && endOfGrants(u.grants) > f.season.Before {
+		f.nameRequest(or(u.booking, u.id), f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident), u.tail.Request)
 	}
 	if u.hasOrder {
 		f.recordOrder(schema.Target{Table: schema.BookingTable, ID: u.booking}, u.by, u.id, u.parts, u.lines)
@@ -103,8 +104,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 }
 
 func (f *follower) noteClient(s *followStep) {
-	if s.has(formCounted) && !f.meanings.clients[s.client].noted {
-		f.meanings.clients[s.client].noted = f.clients.note(f.usual.id, f.usual.by, s.cause)
+	if s.Has(numbered.FormCounted) && !f.meanings.clients[s.Client].noted {
+		f.meanings.clients[s.Client].noted = f.clients.note(f.usual.id, f.usual.by, s.Cause)
 	}
 }
 
@@ -126,7 +127,7 @@ func (f *follower) loadUsual(k key, e *entry) bool {
 // addWord puts the order and the want into the booking's entry if that is all which they change. Otherwise it leaves them for later.
 func (f *follower) addWord(s *followStep, e *entry) {
 	u := &f.usual
-	client, counter := f.clientHash(s), s.counter
+	client, counter := f.clientHash(s), s.Counter
 	var entries int
 	u.edit, entries = f.names.lines.appendEdit(u.edit[:0], client, counter, u.by, u.lines)
 	if u.hasOrder = u.hasOrder && u.booking != ""; u.hasOrder {
@@ -138,8 +139,8 @@ func (f *follower) addWord(s *followStep, e *entry) {
 	if !u.hasWant || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
 		return
 	}
-	id, labels := or(u.booking, u.id), schema.Labels{Owner: u.by, Incident: f.from.glossary.text(incidentTerm, s.incident)}
-	if (s.rowIsCounted() || schema.NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
+	id, labels := or(u.booking, u.id), schema.Labels{Owner: u.by, Incident: f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident)}
+	if (rowIsCounted(&s.Commit.Shape) || schema.NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
 		f.locate(&u.want, u.attributes)
 		if u.want.Cause == schema.CauseDiverted || u.booking == "" {
 			u.edit = u.edit[:0]
@@ -153,12 +154,12 @@ func (f *follower) addWord(s *followStep, e *entry) {
 
 // clientHash is the first that HashClient returns.
 func (f *follower) clientHash(s *followStep) uint32 {
-	if !s.has(formCounted) {
+	if !s.Has(numbered.FormCounted) {
 		return 0
 	}
-	m := &f.meanings.clients[s.client]
-	if m.orderHash == 0 || m.author != s.author {
-		m.author = s.author
+	m := &f.meanings.clients[s.Client]
+	if m.orderHash == 0 || m.author != s.Author {
+		m.author = s.Author
 		m.orderHash, _ = schema.HashClient(f.usual.by, f.usual.id)
 	}
 	return m.orderHash
@@ -166,18 +167,18 @@ func (f *follower) clientHash(s *followStep) uint32 {
 
 func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	u, n := &f.usual, f.from
-	if t := &u.tail; s.has(formTail) || s.row >= schema.RowRare || t.Status != 0 {
+	if t := &u.tail; s.Has(numbered.FormTail) || s.Row >= schema.RowRare || t.Status != 0 {
 		t.Note, t.Owner, t.Maker, t.Noted, t.Version, t.Made, t.Request, t.Status = "", "", "", "", "", 0, "", 0
 		if !f.readUsualTail(s) {
 			return false
 		}
 	}
-	f.ids = n.appendID(f.ids[:0], s.numberedCommit)
-	if u.id, u.booking = mem.Frozen(f.ids), ""; s.has(formTarget) {
-		f.ids = n.appendBooking(f.ids, s.numberedCommit)
+	f.ids = n.AppendIDOf(f.ids[:0], s.Commit)
+	if u.id, u.booking = mem.Frozen(f.ids), ""; s.Has(numbered.FormTarget) {
+		f.ids = n.AppendBookingOf(f.ids, s.Commit)
 		u.booking = mem.Frozen(f.ids[len(u.id):])
 	}
-	if s.has(formTarget) == (s.key == s.own) {
+	if s.Has(numbered.FormTarget) == (s.key == s.own) {
 		return false
 	}
 	if u.commit, u.by, u.grants, u.source = commit, f.by(s), f.grantsOf(s), f.source(s); u.tail.Maker == "" && u.tail.Noted == "" {
@@ -185,8 +186,8 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	} else {
 		u.labels = f.names.owners.label(labelRow{f.labelsOf(s), u.tail.Maker, u.tail.Noted})
 	}
-	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.has(formOrder), false, s.parts, n.linesOf(s.numberedCommit), u.notice.row[:0]
-	if s.has(formRest) || s.effects != s.numberedEffects() {
+	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.Has(numbered.FormOrder), false, s.Parts, n.LinesOf(s.Commit), u.notice.row[:0]
+	if s.Has(numbered.FormRest) || s.Effects != s.NumberedEffects() {
 		return f.readUsualRest(s) && u.parts&schema.ByPlan == 0
 	}
 	u.attributes = ""
@@ -195,27 +196,27 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 
 // readUsualTail leaves the tail a status if it has read anything. It gives up at a row that is not the author's, or that an earlier write has made so.
 func (f *follower) readUsualTail(s *followStep) bool {
-	if !s.has(formTail) {
-		return s.row < schema.RowRare
+	if !s.Has(numbered.FormTail) {
+		return s.Row < schema.RowRare
 	}
-	t, in := &f.usual.tail, schema.ReadRow(f.from.text(s.tail, s.rest))
-	t.SetRowFlags(s.row)
-	t.Slots = mem.Resize(t.Slots, int(s.slots)) // only their number is checked
-	in.BookingTail(t, s.row)
-	return in.Done() && t.Owner == "" && t.Version == "" && (t.Made == 0 || s.has(formTarget))
+	t, in := &f.usual.tail, schema.ReadRow(f.from.Tail(s.Commit))
+	t.SetRowFlags(s.Row)
+	t.Slots = mem.Resize(t.Slots, int(s.Slots)) // only their number is checked
+	in.BookingTail(t, s.Row)
+	return in.Done() && t.Owner == "" && t.Version == "" && (t.Made == 0 || s.Has(numbered.FormTarget))
 }
 
 // rowIsCounted reports whether the id of the booking whose row a commit has is a CLIENT:COUNTER.
-func (s *shape) rowIsCounted() bool {
-	return s.has(formCountedTarget) || s.form&(formCounted|formTarget) == formCounted
+func rowIsCounted(s *numbered.Shape) bool {
+	return s.Has(numbered.FormCountedTarget) || s.Form&(numbered.FormCounted|numbered.FormTarget) == numbered.FormCounted
 }
 
 func (f *follower) readUsualRest(s *followStep) bool {
-	u, in := &f.usual, schema.ReadRow(f.from.text(s.rest, s.end))
-	for range s.effects - s.numberedEffects() {
+	u, in := &f.usual, schema.ReadRow(f.from.Rest(s.Commit))
+	for range s.Effects - s.NumberedEffects() {
 		kind, text := schema.EffectKind(in.Byte()), in.Text()
 		// It has the texts that follow as well, so that it can read whole words to the end.
-		fields := schema.ReadRow(mem.Frozen(f.from.texts[s.rest:]))
+		fields := schema.ReadRow(f.from.RestAndBeyond(s.Commit))
 		switch fields.Seek(in.Offset() - len(text)); {
 		case kind == schema.PutNotice && len(u.notice.row) == 0:
 			f.packNotice(s, &fields)
@@ -243,21 +244,21 @@ func (f *follower) readUsualRest(s *followStep) bool {
 
 // applyPut is applyUsual for the put of a resource, with at most an order.
 func (f *follower) applyPut(s *followStep, commit uint64) bool {
-	e, in := &f.put, schema.ReadRow(f.from.text(s.tail, s.rest))
-	if in.ResourceFields(e); !in.Done() || s.outcome != schema.Applied || s.effects != s.numberedEffects() || s.has(formRest) || !f.ledger.isBlank(s.own) {
+	e, in := &f.put, schema.ReadRow(f.from.Tail(s.Commit))
+	if in.ResourceFields(e); !in.Done() || s.Outcome != schema.Applied || s.Effects != s.NumberedEffects() || s.Has(numbered.FormRest) || !f.ledger.isBlank(s.own) {
 		return false
 	}
-	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
-	u, n := &f.usual, f.meanings.resources[s.target].number-1
+	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)
+	u, n := &f.usual, f.meanings.resources[s.Target].number-1
 	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.members[n].ID
 	f.writes.key(s.own)
 	f.ledger.storeRecord(s.own, &record{order: uint32(commit), bits: known}, 0, annexHeadBytes)
-	if f.putResourceAt(n, true, e, u.id, u.by); s.parts&schema.ByPlan != 0 {
-		f.recordOrder(schema.Target{Table: schema.ResourceTable, ID: e.ID}, u.by, u.id, s.parts, f.from.linesOf(s.numberedCommit))
-	} else if s.has(formOrder) {
+	if f.putResourceAt(n, true, e, u.id, u.by); s.Parts&schema.ByPlan != 0 {
+		f.recordOrder(schema.Target{Table: schema.ResourceTable, ID: e.ID}, u.by, u.id, s.Parts, f.from.LinesOf(s.Commit))
+	} else if s.Has(numbered.FormOrder) {
 		var entries int
-		u.edit, entries = f.names.lines.appendEdit(u.edit[:0], f.clientHash(s), s.counter, u.by, f.from.linesOf(s.numberedCommit))
-		f.deferPut(n, s.parts, u.edit, entries)
+		u.edit, entries = f.names.lines.appendEdit(u.edit[:0], f.clientHash(s), s.Counter, u.by, f.from.LinesOf(s.Commit))
+		f.deferPut(n, s.Parts, u.edit, entries)
 	}
 	f.noteClient(s)
 	return true

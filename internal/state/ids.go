@@ -82,7 +82,7 @@ func (l *idLookup) begin(id string) {
 	if l.client, l.counter, l.counted = schema.SplitID(id); l.counted {
 		l.hash = intern.HashOf(l.client)
 	} else {
-		l.hash = intern.HashOf(mem.Frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
+		l.hash = intern.HashOf(mem.Frozen(schema.AppendPackedID(make([]byte, 0, schema.PackedIDRoom), id)))
 	}
 }
 
@@ -193,7 +193,7 @@ func (t *idTable) seemsToFollow(l *idLookup) bool {
 	} else if _, used := t.paged(l, l.counter-1); used {
 		return true
 	}
-	for range t.loose.candidates(intern.HashOf(otherMark + schema.JoinID(l.client, l.counter-1))) {
+	for range t.loose.candidates(intern.HashOf(schema.PackedText + schema.JoinID(l.client, l.counter-1))) {
 		return true
 	}
 	return false
@@ -214,12 +214,12 @@ func (t *idTable) openPage(name string, counter uint64) key {
 }
 
 func (t *idTable) internLoose(id string) key {
-	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return t.internSpelled(spelling, intern.HashOf(mem.Frozen(spelling)))
+	spelling := mem.Frozen(schema.AppendPackedID(make([]byte, 0, schema.PackedIDRoom), id))
+	return t.internSpelled(spelling, intern.HashOf(spelling))
 }
 
 // internSpelled is for an id that has no counter, or no page for it.
-func (t *idTable) internSpelled(spelling []byte, hash intern.Hash) key {
+func (t *idTable) internSpelled(spelling string, hash intern.Hash) key {
 	if k := t.loose.findSpelled(spelling, hash); k != noKey {
 		return k
 	}

@@ -66,6 +66,6 @@ func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 		expect.Equal(t, "id", table.id(key(i)), id)
 	}
 	for i := range uint32(len(ids)) {
-		expect.Equal(t, "kept as bytes", table.loose.spelling(i) == uuidMark+string(bytes[:]), i == 0)
+		expect.Equal(t, "kept as bytes", table.loose.spelling(i) == schema.PackedUUID+string(bytes[:]), i == 0)
 	}
 }

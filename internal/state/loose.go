@@ -44,44 +44,6 @@ type looseEntry struct {
 	number uint32
 }
 
-// A spelling is an id as it is kept. That of a UUID is uuidMark and its 16 bytes. Any other id
-// is spelled as it is, after otherMark.
-const (
-	uuidMark  = "u"
-	otherMark = "o"
-)
-
-func appendSpelling(b []byte, id string) []byte {
-	if uuid, ok := schema.ParseUUID(id); ok {
-		return append(append(b, uuidMark...), uuid[:]...)
-	}
-	return append(append(b, otherMark...), id...)
-}
-
-func idSpelled(spelling string) string {
-	if len(spelling) == 1+len(schema.UUID{}) && spelling[:1] == uuidMark {
-		return schema.UUID([]byte(spelling[1:])).String()
-	}
-	return spelling[min(1, len(spelling)):]
-}
-
-// appendSpelled appends the id that a spelling stands for.
-func appendSpelled(b []byte, spelling string) []byte {
-	if spelling[:1] == uuidMark {
-		return schema.UUID([]byte(spelling[1:])).Append(b)
-	}
-	return append(b, spelling[1:]...)
-}
-
-// isSpelling reports whether a text is the spelling of an id without a counter.
-func isSpelling(text string) bool {
-	if id, ok := strings.CutPrefix(text, otherMark); ok {
-		_, isUUID := schema.ParseUUID(id)
-		return !isUUID && !schema.IsCounted(id)
-	}
-	return len(text) == 1+len(schema.UUID{}) && text[:1] == uuidMark
-}
-
 // spellingsIn yields spellings with their numbers in the group, given those that are left out.
 func spellingsIn(spellings string, dropped uint32) iter.Seq2[uint32, string] {
 	return func(yield func(uint32, string) bool) {
@@ -107,7 +69,7 @@ func (l *looseIDs) spelling(number uint32) string {
 	panic("state: the text of an id is missing")
 }
 
-func (l *looseIDs) id(number uint32) string { return idSpelled(l.spelling(number)) }
+func (l *looseIDs) id(number uint32) string { return schema.UnpackID(l.spelling(number)) }
 
 // whole returns all the spellings of a group.
 func (l *looseIDs) whole(g *looseGroup) string {
@@ -147,9 +109,6 @@ func (l *looseIDs) mayHave(client intern.Hash, counter uint64) bool {
 	return counter < *l.top(client) && *word&bit != 0
 }
 
-// spellingRoom is enough for most ids, so that spelling one allocates nothing.
-const spellingRoom = 64
-
 // candidates yields the numbers of the ids whose spellings have a hash.
 func (l *looseIDs) candidates(hash intern.Hash) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
@@ -162,13 +121,13 @@ func (l *looseIDs) candidates(hash intern.Hash) iter.Seq[uint32] {
 }
 
 func (l *looseIDs) find(id string) key {
-	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	return l.findSpelled(spelling, intern.HashOf(mem.Frozen(spelling)))
+	spelling := mem.Frozen(schema.AppendPackedID(make([]byte, 0, schema.PackedIDRoom), id))
+	return l.findSpelled(spelling, intern.HashOf(spelling))
 }
 
-func (l *looseIDs) findSpelled(spelling []byte, hash intern.Hash) key {
+func (l *looseIDs) findSpelled(spelling string, hash intern.Hash) key {
 	for n := range l.candidates(hash) {
-		if l.spelling(n) == string(spelling) {
+		if l.spelling(n) == spelling {
 			return l.groups[n/pageSize].first + key(n%pageSize)
 		}
 	}
@@ -176,7 +135,7 @@ func (l *looseIDs) findSpelled(spelling []byte, hash intern.Hash) key {
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(spelling []byte, hash intern.Hash, k key) {
+func (l *looseIDs) add(spelling string, hash intern.Hash, k key) {
 	if l.total%pageSize == 0 {
 		l.groups, l.text = append(mem.WithRoom(l.groups), looseGroup{first: k}), nil
 	}
@@ -193,7 +152,7 @@ func (l *looseIDs) add(spelling []byte, hash intern.Hash, k key) {
 
 // enter gives the next number to an id that is already in its group.
 func (l *looseIDs) enter(spelling string, hash intern.Hash) {
-	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
+	if other, ok := strings.CutPrefix(spelling, schema.PackedText); ok {
 		if client, counter, ok := schema.SplitID(other); ok {
 			hash := intern.HashOf(client)
 			word, bit := l.mark(hash, counter)

@@ -5,13 +5,14 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/state/intern"
 )
 
-// meanings says what the terms of one edition of a glossary stand for in some tables. Each is looked up
+// meanings says what the terms of one edition of a dictionary stand for in some tables. Each is looked up
 // by its text when it is first needed, and is zero until then.
 type meanings struct {
-	edition *Edition
+	edition *numbered.Edition
 	fleet   *fleet // of the tables that last used them
 
 	resources []resourceMeaning
@@ -27,7 +28,7 @@ type meanings struct {
 
 type resourceMeaning struct {
 	number resourceNumber // plus one
-	span   termSpan
+	span   numbered.Span
 }
 
 const noResource = ^resourceNumber(0)
@@ -36,25 +37,25 @@ type clientMeaning struct {
 	number uint32 // plus one
 	hash   intern.Hash
 
-	orderHash uint32 // see HashClient
-	author    term   // whose that is
+	orderHash uint32        // see HashClient
+	author    numbered.Term // whose that is
 
 	noted bool // among the owners of CLIENTs
 }
 
-// fit makes room for the terms of a glossary. It forgets what doesn't hold for that, or for these tables.
-func (m *meanings) fit(t *Tables, g *Glossary) {
-	if m.edition != g.edition {
-		*m = meanings{edition: g.edition}
+// fit makes room for the terms of a dictionary. It forgets what doesn't hold for that, or for these tables.
+func (m *meanings) fit(t *Tables, g *numbered.Dictionary) {
+	if m.edition != g.Edition() {
+		*m = meanings{edition: g.Edition()}
 	}
 	if m.fleet != t.fleet {
 		m.fleet, m.resources, m.clients = t.fleet, m.resources[:0], m.clients[:0]
 	}
-	mem.Extend(&m.resources, len(g.terms[resourceTerm]))
-	mem.Extend(&m.clients, len(g.terms[clientTerm]))
-	mem.Extend(&m.sources, len(g.terms[streamTerm]))
-	mem.Extend(&m.passed, len(g.terms[streamTerm]))
-	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
+	mem.Extend(&m.resources, g.Len(numbered.ResourceTerm))
+	mem.Extend(&m.clients, g.Len(numbered.ClientTerm))
+	mem.Extend(&m.sources, g.Len(numbered.StreamTerm))
+	mem.Extend(&m.passed, g.Len(numbered.StreamTerm))
+	if size := min(16<<bits.Len(uint(g.Len(numbered.CrewTerm))), 1<<16); size > len(m.combined) {
 		m.combined = make(combinations, size)
 	}
 }
@@ -63,14 +64,14 @@ func (m *meanings) fit(t *Tables, g *Glossary) {
 // credentials and a stream for a source. A word has the terms above the number, and each combination has a pair of places.
 type combinations []uint64
 
-const combinedBits = 64 - 3*termBits - 1
+const combinedBits = 64 - 3*numbered.TermBits - 1
 
-func ownerCombination(c *numberedCommit) uint64 {
-	return (1<<(3*termBits) | uint64(c.author)<<(2*termBits) | uint64(c.crew)<<termBits | uint64(c.incident)) << combinedBits
+func ownerCombination(c *numbered.Commit) uint64 {
+	return (1<<(3*numbered.TermBits) | uint64(c.Author)<<(2*numbered.TermBits) | uint64(c.Crew)<<numbered.TermBits | uint64(c.Incident)) << combinedBits
 }
 
-func sourceCombination(c *numberedCommit) uint64 {
-	return (1<<(2*termBits) | uint64(c.given)<<termBits | uint64(c.stream)) << combinedBits
+func sourceCombination(c *numbered.Commit) uint64 {
+	return (1<<(2*numbered.TermBits) | uint64(c.Given)<<numbered.TermBits | uint64(c.Stream)) << combinedBits
 }
 
 func (cs combinations) places(terms uint64) *[2]uint64 {
@@ -93,23 +94,23 @@ func (cs combinations) add(terms uint64, n uint32) {
 }
 
 // resource reports false if that is not in the fleet. An earlier commit of the batch may yet put it.
-func (f *follower) resource(n term) (resourceNumber, bool) {
+func (f *follower) resource(n numbered.Term) (resourceNumber, bool) {
 	if known := f.meanings.resources[n].number; known != 0 {
 		return known - 1, true
 	}
 	return f.findResource(n)
 }
 
-func (f *follower) findResource(n term) (resourceNumber, bool) {
-	number, ok := f.fleet.numbers.Find(f.from.glossary.text(resourceTerm, n))
+func (f *follower) findResource(n numbered.Term) (resourceNumber, bool) {
+	number, ok := f.fleet.numbers.Find(f.from.Dictionary().Text(numbered.ResourceTerm, n))
 	if ok {
-		f.meanings.resources[n] = resourceMeaning{number + 1, f.from.glossary.terms[resourceTerm][n]}
+		f.meanings.resources[n] = resourceMeaning{number + 1, f.from.Dictionary().Span(numbered.ResourceTerm, n)}
 	}
 	return number, ok
 }
 
 func (f *follower) ownerOf(s *followStep) owner {
-	terms := ownerCombination(s.numberedCommit)
+	terms := ownerCombination(s.Commit)
 	o := owner(f.meanings.combined.find(terms))
 	if o == 0 {
 		o = f.names.owners.label(labelRow{Labels: f.labelsOf(s)})
@@ -119,29 +120,29 @@ func (f *follower) ownerOf(s *followStep) owner {
 }
 
 func (f *follower) labelsOf(s *followStep) schema.Labels {
-	return schema.Labels{Owner: f.by(s), Crew: f.from.glossary.text(crewTerm, s.crew), Incident: f.from.glossary.text(incidentTerm, s.incident)}
+	return schema.Labels{Owner: f.by(s), Crew: f.from.Dictionary().Text(numbered.CrewTerm, s.Crew), Incident: f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident)}
 }
 
 func (f *follower) source(s *followStep) sourceNumber {
-	g := f.from.glossary
-	if s.flags&schema.ResultGiven == 0 {
-		n := &f.meanings.sources[s.stream]
+	g := f.from.Dictionary()
+	if s.Flags&schema.ResultGiven == 0 {
+		n := &f.meanings.sources[s.Stream]
 		if *n == 0 {
-			*n = f.names.sources.intern(source{stream: g.stream(s.stream)})
+			*n = f.names.sources.intern(source{stream: g.Stream(s.Stream)})
 		}
 		return *n
 	}
-	terms := sourceCombination(s.numberedCommit)
+	terms := sourceCombination(s.Commit)
 	n := sourceNumber(f.meanings.combined.find(terms))
 	if n == 0 {
-		n = f.names.sources.intern(source{g.stream(s.stream), new(schema.ReadRow(g.text(givenTerm, s.given))).Credentials()})
+		n = f.names.sources.intern(source{g.Stream(s.Stream), new(schema.ReadRow(g.Text(numbered.GivenTerm, s.Given))).Credentials()})
 		f.meanings.combined.add(terms, uint32(n))
 	}
 	return n
 }
 
 // countedKey is idTable.intern for a CLIENT:COUNTER. Only the first of a page needs its text.
-func (f *follower) countedKey(client term, counter uint64) key {
+func (f *follower) countedKey(client numbered.Term, counter uint64) key {
 	ids, m := f.names.ids, &f.meanings.clients[client]
 	if m.number != 0 {
 		if k, used := ids.inPage(m.number-1, counter); used {
@@ -151,7 +152,7 @@ func (f *follower) countedKey(client term, counter uint64) key {
 		}
 	}
 	var l idLookup
-	f.text = f.from.glossary.appendCounted(f.text[:0], client, counter)
+	f.text = f.from.Dictionary().AppendCounted(f.text[:0], client, counter)
 	l.begin(mem.Frozen(f.text))
 	l.number, l.hasPages = m.number-1, m.number != 0
 	k := ids.finish(&l)

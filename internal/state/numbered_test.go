@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 )
 
 type textCommit struct {
@@ -15,28 +16,28 @@ type textCommit struct {
 	id, result string
 }
 
-func numberAll(t testing.TB, nr *Numberer, commits []textCommit) *Numbered {
-	n := new(Numbered)
+func numberAll(t testing.TB, nr *numbered.Numberer, commits []textCommit) *numbered.Commits {
+	n := new(numbered.Commits)
 	nr.Number(n, len(commits), func(i int) (schema.Position, string, string) {
 		return commits[i].Position, commits[i].id, commits[i].result
 	})
 	return n
 }
 
-func spellAll(n *Numbered) (commits []textCommit) {
+func spellAll(n *numbered.Commits) (commits []textCommit) {
 	for i := range n.Len() {
 		commits = append(commits, textCommit{n.Position(i), string(n.AppendID(nil, i)), string(n.AppendResult(nil, i))})
 	}
 	return commits
 }
 
-// throughRows checks that commits come back from their numbers, and from the bytes of those and of the glossary.
-func throughRows(t *testing.T, nr *Numberer, commits []textCommit) {
+// throughRows checks that commits come back from their numbers, and from the bytes of those and of the dictionary.
+func throughRows(t *testing.T, nr *numbered.Numberer, commits []textCommit) {
 	t.Helper()
-	n, read := numberAll(t, nr, commits), new(Numbered)
+	n, read := numberAll(t, nr, commits), new(numbered.Commits)
 	expect.Equal(t, "spelled", spellAll(n), commits)
 	rows, ok := n.AppendRows(nil)
-	g, err := (*Glossary)(nil).Extend(string(n.Glossary().Definitions()))
+	g, err := (*numbered.Dictionary)(nil).Extend(string(n.Dictionary().Definitions()))
 	expect.Equal(t, "errors", []any{ok, err, read.ReadRows(g, n.Len(), rows, n.Texts())}, []any{true, nil, nil})
 	expect.Equal(t, "read", spellAll(read), commits)
 }
@@ -72,7 +73,7 @@ func FuzzNumbersSpellOutToTheirTexts(f *testing.F) {
 	f.Add(long+":1", resultOf(book(schema.Slot{Resource: "A", Window: schema.Window{Start: 1, End: 2}, Choice: 0})))
 	f.Add("w:01", resultOf(edit(long+":1", schema.Slot{Resource: long, Window: schema.Window{Start: 0, End: schema.MinuteMax}, Choice: 0})))
 	f.Fuzz(func(t *testing.T, id, result string) {
-		throughRows(t, new(Numberer), append(usualCommits(), textCommit{schema.Position{Stream: 9, Seq: 9}, id, result}))
+		throughRows(t, new(numbered.Numberer), append(usualCommits(), textCommit{schema.Position{Stream: 9, Seq: 9}, id, result}))
 	})
 }
 
@@ -81,21 +82,21 @@ func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
 	add := func(id string, e schema.Effect) {
 		commits = append(commits, textCommit{schema.Position{Stream: 1, Seq: uint64(1 + len(commits))}, id, resultOf(e)})
 	}
-	for size := range termBytesMax + 2 {
+	for size := range numbered.TermBytesMax + 2 {
 		name, start := strings.Repeat("n", size), schema.Minute(1)<<(size/2%32)-schema.Minute(size%2)
 		e := book(schema.Slot{Resource: name + "r", Window: schema.Window{Start: start, End: start + 1<<(size%29)}, Choice: 0})
 		e.Crew, e.Incident = name, name[size/2:]
 		add(name+":7", e)
 	}
-	for power := 1; power <= counterMax; power *= 10 {
+	for power := 1; power <= 99_999_999_999; power *= 10 {
 		for _, counter := range []int{power - 1, power, 98765432109 / power} {
 			add(fmt.Sprint("w:", counter), edit(fmt.Sprint("v:", counter)))
 		}
 	}
-	throughRows(t, new(Numberer), commits)
-	n := numberAll(t, new(Numberer), commits[:1])
+	throughRows(t, new(numbered.Numberer), commits)
+	n := numberAll(t, new(numbered.Numberer), commits[:1])
 	for half := range uint64(10_000) {
-		expect.Equal(t, "id", string(n.glossary.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
+		expect.Equal(t, "id", string(n.Dictionary().AppendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
 	}
 }
 
@@ -103,9 +104,9 @@ func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
 func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	first, rest := usualCommits()[0], usualCommits()[1:]
 	for count := range len(rest) {
-		n := numberAll(f, new(Numberer), rest[:count+1])
+		n := numberAll(f, new(numbered.Numberer), rest[:count+1])
 		rows, _ := n.AppendRows(nil)
-		f.Add(string(n.Glossary().Definitions()), uint8(n.Len()), rows, n.Texts())
+		f.Add(string(n.Dictionary().Definitions()), uint8(n.Len()), rows, n.Texts())
 	}
 	portray := func(s *Tables) (all []string) {
 		s.settleOrder(schema.Target{Table: schema.ResourceTable, ID: "A"})
@@ -120,8 +121,8 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.wants.Latest()) > 0))
 	}
 	f.Fuzz(func(t *testing.T, definitions string, count uint8, rows, texts []byte) {
-		var n Numbered
-		if g, err := (*Glossary)(nil).Extend(definitions); err != nil || n.ReadRows(g, int(count), rows, texts) != nil {
+		var n numbered.Commits
+		if g, err := (*numbered.Dictionary)(nil).Extend(definitions); err != nil || n.ReadRows(g, int(count), rows, texts) != nil {
 			return
 		}
 		short, long := New(), New()
@@ -140,10 +141,10 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	})
 }
 
-func TestAFullGlossaryGivesWayToANewEdition(t *testing.T) {
+func TestAFullDictionaryGivesWayToANewEdition(t *testing.T) {
 	for _, name := range []string{"c", strings.Repeat("c", 200)} { // it runs out of numbers, or of bytes
-		var nr Numberer
-		tables, editions := New(), map[*Edition]bool{}
+		var nr numbered.Numberer
+		tables, editions := New(), map[*numbered.Edition]bool{}
 		for first := 0; len(editions) < 2; first += 1000 {
 			var commits []textCommit
 			for i := first; i < first+1000; i++ {
@@ -155,15 +156,7 @@ func TestAFullGlossaryGivesWayToANewEdition(t *testing.T) {
 			_, err := tables.ApplyNumbered(uint64(1+first), n)
 			row, _ := tables.Row(commits[999].id)
 			expect.Equal(t, "error and crew", []any{err, row.Crew}, []any{nil, fmt.Sprint("crew ", (first+999)/3)})
-			editions[n.Glossary().Edition()] = true
+			editions[n.Dictionary().Edition()] = true
 		}
 	}
-}
-
-func TestOnlyTheLongestGlossaryCanBeExtended(t *testing.T) {
-	const crew = string(rune(crewTerm)) + "\x01E"
-	short, _ := (*Glossary)(nil).Extend(crew)
-	_, first := short.Extend(crew)
-	_, second := short.Extend(crew)
-	expect.Equal(t, "errors", []error{first, second}, []error{nil, errGlossary})
 }

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/state/intern"
 )
 
@@ -41,7 +42,7 @@ func (b *batch) step(i uint8) *followStep { return &b.steps[i%preparedMax] }
 // prepare finds what the names of a batch stand for, and fetches what its commits will touch. It changes no answer.
 func (f *follower) prepare(from int) {
 	f.batch.from, f.batch.to = from, min(from+preparedMax, f.from.Len())
-	f.sortSteps(f.from.commits[from:f.to])
+	f.sortSteps(f.from.All()[from:f.to])
 	f.fetchNames()
 	f.fetchPages()
 	f.findKeys()
@@ -58,12 +59,12 @@ func (f *follower) prepare(from int) {
 	f.ahead.Load()
 }
 
-func (f *follower) sortSteps(commits []numberedCommit) {
+func (f *follower) sortSteps(commits []numbered.Commit) {
 	b, last := &f.batch, &commits[len(commits)-1]
 	var forms [preparedMax]byte
 	for i := range commits {
 		c, s := &commits[i], b.step(uint8(i))
-		s.numberedCommit, s.usual, s.own, forms[i%preparedMax] = c, !c.has(formWhole), noKey, c.form
+		s.Commit, s.usual, s.own, forms[i%preparedMax] = c, !c.Has(numbered.FormWhole), noKey, c.Form
 		prefetch.Start(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
 	with := func(form byte) (set stepSet) {
@@ -73,13 +74,13 @@ func (f *follower) sortSteps(commits []numberedCommit) {
 		}
 		return set
 	}
-	b.counted, b.countedEdits, b.puts = with(formCounted), with(formCountedTarget), with(formPut)
-	b.loose, b.looseEdits = (1<<len(commits)-1)&^b.counted&^with(formWhole), with(formTarget)&^b.countedEdits
-	b.firstSlot = commits[0].firstSlot
-	slots := f.from.slots[b.firstSlot : last.firstSlot+uint32(last.slots)]
+	b.counted, b.countedEdits, b.puts = with(numbered.FormCounted), with(numbered.FormCountedTarget), with(numbered.FormPut)
+	b.loose, b.looseEdits = (1<<len(commits)-1)&^b.counted&^with(numbered.FormWhole), with(numbered.FormTarget)&^b.countedEdits
+	b.firstSlot = commits[0].FirstSlot
+	slots := f.from.Slots()[b.firstSlot : last.FirstSlot+uint32(last.Slots)]
 	b.grants = mem.Resize(b.grants, len(slots))
 	for i, s := range slots {
-		b.grants[i] = grant{s.Window, f.meanings.resources[s.resource].number - 1, s.choice}
+		b.grants[i] = grant{s.Window, f.meanings.resources[s.Resource].number - 1, s.Choice}
 	}
 }
 
@@ -87,18 +88,18 @@ func (f *follower) fetchNames() {
 	q, ids := &f.ahead, f.names.ids
 	for i := range f.loose.all {
 		s := f.step(i)
-		s.ownHash = intern.HashOf(f.from.text(s.id, s.booking))
+		s.ownHash = intern.HashOf(f.from.PackedID(s.Commit))
 		ids.loose.fetchEntry(q, s.ownHash)
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
-		s.bookHash = intern.HashOf(f.from.text(s.booking, s.tail))
+		s.bookHash = intern.HashOf(f.from.PackedBooking(s.Commit))
 		ids.loose.fetchEntry(q, s.bookHash)
 	}
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		if n := f.meanings.clients[s.target].number; n != 0 {
-			ids.fetchPageOf(q, n-1, s.targetCounter, true)
+		if n := f.meanings.clients[s.Target].number; n != 0 {
+			ids.fetchPageOf(q, n-1, s.TargetCounter, true)
 		}
 	}
 	q.Load()
@@ -108,8 +109,8 @@ func (f *follower) fetchPages() {
 	q, ids := &f.ahead, f.names.ids
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		if n := f.meanings.clients[s.target].number; n != 0 {
-			f.ledger.fetchPage(q, ids.fetchPageOf(q, n-1, s.targetCounter, false))
+		if n := f.meanings.clients[s.Target].number; n != 0 {
+			f.ledger.fetchPage(q, ids.fetchPageOf(q, n-1, s.TargetCounter, false))
 		}
 	}
 	for i := range f.looseEdits.all {
@@ -125,24 +126,24 @@ func (f *follower) fetchPages() {
 func (f *follower) findKeys() {
 	q, ids := &f.ahead, f.names.ids
 	for i := range f.counted.all {
-		if s := f.step(i); s.usual || schema.OutcomeOf(f.from.text(s.rest, s.end)) != schema.Declined {
-			s.own = f.countedKey(s.client, s.counter)
+		if s := f.step(i); s.usual || schema.OutcomeOf(f.from.Rest(s.Commit)) != schema.Declined {
+			s.own = f.countedKey(s.Client, s.Counter)
 			s.key = s.own
 		}
 	}
 	for i := range f.loose.all {
 		s := f.step(i)
-		s.own = ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
+		s.own = ids.internSpelled(f.from.PackedID(s.Commit), s.ownHash)
 		s.key = s.own
 	}
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		s.key = f.countedKey(s.target, s.targetCounter)
+		s.key = f.countedKey(s.Target, s.TargetCounter)
 		f.ledger.fetchRow(q, s.key)
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
-		s.key = ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
+		s.key = ids.internSpelled(f.from.PackedBooking(s.Commit), s.bookHash)
 		f.ledger.fetchRow(q, s.key)
 	}
 	last := noKey
@@ -178,10 +179,10 @@ func (f *follower) findSlots() {
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.
 func (f *follower) findResourceOf(slot int) (ok bool) {
 	at := f.firstSlot + uint32(slot)
-	if f.grants[slot].resource, ok = f.resource(f.from.slots[at].resource); !ok {
+	if f.grants[slot].resource, ok = f.resource(f.from.Slots()[at].Resource); !ok {
 		for i := range f.steps[:f.to-f.batch.from] {
 			s := &f.steps[i]
-			s.usual = s.usual && at-s.firstSlot >= uint32(s.slots)
+			s.usual = s.usual && at-s.FirstSlot >= uint32(s.Slots)
 		}
 	}
 	return ok
@@ -191,7 +192,7 @@ func (f *follower) fetchPuts() {
 	for i := range f.puts.all {
 		s := f.step(i)
 		var n resourceNumber
-		if n, s.usual = f.resource(s.target); s.usual {
+		if n, s.usual = f.resource(s.Target); s.usual {
 			m := f.fleet.members[n]
 			prefetch.Whole(&f.ahead, m)
 			prefetch.Text(&f.ahead, m.Kind)

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/schema/numbered"
 )
 
 // A Round is some consecutive writes whose results the primary guesses at on several cores, all against the same tables.
@@ -30,7 +31,7 @@ type Round struct {
 	freed        []grant
 	freedUnknown bool
 
-	results  Numbered
+	results  numbered.Commits
 	follower follower // its own, since the tables apply other results in between
 }
 

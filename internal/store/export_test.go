@@ -78,7 +78,7 @@ const IngestBytesMin = ingestBytesMin
 func (kv *pebbleKV) TakeFloods() { kv.kind = historyStore }
 
 // NumberAny is Number for a segment that will not be appended.
-func (h *History) NumberAny(b bayou.Block) bayou.Block { return h.glossaries.number(b) }
+func (h *History) NumberAny(b bayou.Block) bayou.Block { return h.dictionaries.number(b) }
 
 // Carve reads a file both as a log and as a table.
 func Carve(file []byte) (pairs []Pair) {

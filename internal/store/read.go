@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/wire"
 )
 
@@ -32,13 +32,13 @@ func (h *History) Read(csn bayou.CSN) (bayou.Block, error) {
 	return b, nil
 }
 
-// ReadPacked returns the block that Read would, with only its Packed and its Glossary, and its last CSN.
+// ReadPacked returns the block that Read would, with only its Packed and its Dictionary, and its last CSN.
 func (h *History) ReadPacked(csn bayou.CSN) (packed bayou.Block, last bayou.CSN, err error) {
 	u, err := h.locate(csn)
 	if err != nil {
 		return packed, 0, err
 	}
-	return bayou.Block{Packed: u.packed(), Glossary: u.glossary}, u.last, nil
+	return bayou.Block{Packed: u.packed(), Dictionary: u.dictionary}, u.last, nil
 }
 
 // locate finds the unit that holds csn, in memory or else on disk.
@@ -55,11 +55,11 @@ func (h *History) locate(csn bayou.CSN) (*unit, error) {
 }
 
 func (h *History) unitOf(r record) (*unit, error) {
-	b, err := h.withGlossary(r)
-	if err == nil && wire.GlossaryNeeded(b.Packed) > len(b.Glossary.Definitions()) {
-		err = corruptf("the glossary of commits %d to %d is cut short", r.first, r.last)
+	b, err := h.withDictionary(r)
+	if err == nil && wire.DictionaryNeeded(b.Packed) > len(b.Dictionary.Definitions()) {
+		err = corruptf("the dictionary of commits %d to %d is cut short", r.first, r.last)
 	}
-	return &unit{first: r.first, last: r.last, packed: func() []byte { return b.Packed }, glossary: b.Glossary}, err
+	return &unit{first: r.first, last: r.last, packed: func() []byte { return b.Packed }, dictionary: b.Dictionary}, err
 }
 
 // lookUp returns a copy of the unit that holds csn if that is in memory, or else its prefix.
@@ -125,9 +125,9 @@ func fetch(kv KV, prefix byte, csn bayou.CSN) (record, error) {
 	return r, err
 }
 
-func (u *unit) decode(unpackNumbers func([]byte, *state.Glossary) (bayou.Block, error)) (b bayou.Block, err error) {
-	if u.glossary != nil {
-		b, err = unpackNumbers(u.packed(), u.glossary)
+func (u *unit) decode(unpackNumbers func([]byte, *numbered.Dictionary) (bayou.Block, error)) (b bayou.Block, err error) {
+	if u.dictionary != nil {
+		b, err = unpackNumbers(u.packed(), u.dictionary)
 	} else {
 		b, err = wire.UnpackBlock(u.packed())
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/wire"
 )
 
@@ -22,9 +22,9 @@ const (
 // A unit is what a History stores under one key: a segment, or a block of the open one.
 type unit struct {
 	first, last bayou.CSN
-	packed      func() []byte   // encodes at most once, and under no lock of the History
-	glossary    *state.Glossary // that the packed form refers to, if any
-	edition     bayou.CSN       // its name in the History
+	packed      func() []byte        // encodes at most once, and under no lock of the History
+	dictionary  *numbered.Dictionary // that the packed form refers to, if any
+	edition     bayou.CSN            // its name in the History
 
 	// These two are zero unless the unit is recent, and belong to the History's lock.
 	block *bayou.Block
@@ -32,7 +32,7 @@ type unit struct {
 }
 
 func newUnit(b bayou.Block) *unit {
-	u := &unit{first: b.First, last: b.Last(), glossary: b.Glossary}
+	u := &unit{first: b.First, last: b.Last(), dictionary: b.Dictionary}
 	if b.Numbered = nil; b.Lent == nil {
 		u.block, u.size = &b, bayou.Size{}.Plus(b.Entries...).Bytes
 	}

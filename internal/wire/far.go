@@ -161,7 +161,7 @@ func (d *Decoder) patternCommits(body []byte) (Commits, error) {
 		return Commits{}, err
 	}
 	if numbered, ok := b, false; b.First == d.segmentAt && b.Seal.EndsSegment && len(b.Entries) > 0 {
-		numbered.Numbered, numbered.Glossary = &b.Lent.Numbered, b.Lent.Numbered.Glossary()
+		numbered.Numbered, numbered.Dictionary = &b.Lent.Numbered, b.Lent.Numbered.Dictionary()
 		if numbered.Packed, ok = PackNumbered(numbered); ok {
 			b = numbered
 		}

@@ -43,10 +43,10 @@ type Encoder struct {
 	// Link is the link version that the reader speaks, or zero for the highest.
 	Link uint16
 
-	columns    column.Encoder
-	patterns   pattern.Encoder
-	glossaries glossaries
-	ahead      sentAhead
+	columns      column.Encoder
+	patterns     pattern.Encoder
+	dictionaries dictionaries
+	ahead        sentAhead
 }
 
 // NewEncoder returns an Encoder for a new connection.
@@ -97,8 +97,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		}
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
-		} else if m.Glossary != nil {
-			return append(e.glossaries.head(m.Block), m.Packed...)
+		} else if m.Dictionary != nil {
+			return append(e.dictionaries.head(m.Block), m.Packed...)
 		}
 		return slices.Concat(head, m.Packed)
 	}
@@ -108,8 +108,8 @@ func (e *Encoder) Encode(m Message) []byte {
 // AppendFrame appends the length of m's frame, and the frame. Commits that many links are sent are copied only once.
 func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
 	var head, rest []byte
-	if c, ok := m.(Commits); ok && c.Requests == nil && c.Packed != nil && c.Glossary != nil {
-		head, rest = e.glossaries.head(c.Block), c.Packed
+	if c, ok := m.(Commits); ok && c.Requests == nil && c.Packed != nil && c.Dictionary != nil {
+		head, rest = e.dictionaries.head(c.Block), c.Packed
 	} else if s, ok := m.(Shared); ok {
 		rest = e.pass(s)
 	} else {
@@ -120,12 +120,12 @@ func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
 
 // A Decoder reads the frames of one Encoder, in order.
 type Decoder struct {
-	columns    column.Decoder
-	glossaries glossaries
-	patterns   pattern.Decoder
-	segmentAt  bayou.CSN      // where a segment begins, if the last frame of columns has ended one
-	shared     column.Decoder // for the columns of a SharedEncoder
-	ahead      sentAhead
+	columns      column.Decoder
+	dictionaries dictionaries
+	patterns     pattern.Decoder
+	segmentAt    bayou.CSN      // where a segment begins, if the last frame of columns has ended one
+	shared       column.Decoder // for the columns of a SharedEncoder
+	ahead        sentAhead
 }
 
 // NewDecoder returns a Decoder for a new connection.
@@ -200,7 +200,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		b, err := lendBlock(body)
 		return Commits{b}, err
 	case kindNumberedCommits:
-		return d.glossaries.commits(body)
+		return d.dictionaries.commits(body)
 	case kindVoterCommits:
 		b, err := UnpackWithRequests(body)
 		return Commits{b}, err

@@ -8,10 +8,10 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
-// A whole segment is packed as numbers, which refer to a glossary that is kept and sent beside it; see state.Numbered.
+// A whole segment is packed as numbers, which refer to a dictionary that is kept and sent beside it; see state.Numbered.
 //
 //	packed = Version, methodNumbers, how many bytes of definitions it needs, first, digest, seal, count,
 //	         the rows as a text, and the packed texts
@@ -22,31 +22,31 @@ import (
 func PackNumbered(b bayou.Block) ([]byte, bool) {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Glossary().Definitions())))
+	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Dictionary().Definitions())))
 	data, start := schema.BeginText(appendBlockHead(data, b))
 	data, ok := b.Numbered.AppendRows(data)
 	*buf = appendLightlyPacked(schema.EndText(data, start), b.Numbered.Texts())
 	return slices.Clone(*buf), ok
 }
 
-// GlossaryNeeded returns how many bytes of definitions a packed block refers to, or zero if it stands alone.
-func GlossaryNeeded(packed []byte) int {
+// DictionaryNeeded returns how many bytes of definitions a packed block refers to, or zero if it stands alone.
+func DictionaryNeeded(packed []byte) int {
 	if len(packed) < 2 || packed[1] != methodNumbers {
 		return 0
 	}
 	needed, _ := binary.Uvarint(packed[2:])
-	return int(min(needed, state.GlossaryBytesMax+1))
+	return int(min(needed, numbered.DictionaryBytesMax+1))
 }
 
 // UnpackNumbered is the inverse of PackNumbered. The block's Packed is packed itself, and it has no Numbered.
-func UnpackNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
+func UnpackNumbered(packed []byte, g *numbered.Dictionary) (bayou.Block, error) {
 	b, err := LendNumbered(packed, g)
 	defer Release(Commits{b})
 	return b.Kept(), err
 }
 
 // LendNumbered is UnpackNumbered for a caller that will apply the block, and may then Release it.
-func LendNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
+func LendNumbered(packed []byte, g *numbered.Dictionary) (bayou.Block, error) {
 	into := loans.Get().(*bayou.Loan)
 	b, err := readNumbered(packed, g, into)
 	if err == nil {
@@ -61,14 +61,14 @@ func LendNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
 	return b, nil
 }
 
-func readNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (b bayou.Block, err error) {
+func readNumbered(packed []byte, g *numbered.Dictionary, into *bayou.Loan) (b bayou.Block, err error) {
 	body, err := cutVersion(packed)
 	if err != nil {
 		return b, err
 	}
-	needed := GlossaryNeeded(packed)
+	needed := DictionaryNeeded(packed)
 	if needed == 0 || needed > len(g.Definitions()) || len(packed) > blockRowsMax {
-		return b, fmt.Errorf("its %d bytes need %d of a glossary that has %d", len(packed), needed, len(g.Definitions()))
+		return b, fmt.Errorf("its %d bytes need %d of a dictionary that has %d", len(packed), needed, len(g.Definitions()))
 	}
 	r := rowReader{rest: asString(body[1:])}
 	r.uvarint()
@@ -82,7 +82,7 @@ func readNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (b bayou.B
 	if err != nil {
 		return b, err
 	}
-	b.Packed, b.Glossary, b.Numbered, b.Lent = packed, g, &into.Numbered, into
+	b.Packed, b.Dictionary, b.Numbered, b.Lent = packed, g, &into.Numbered, into
 	return b, b.Numbered.ReadRows(g, count, packed[end-rows:end], texts)
 }
 
@@ -105,30 +105,30 @@ func spell(loan *bayou.Loan) ([]bayou.Entry, error) {
 	return entries, nil
 }
 
-// glossaries are those that one direction of a connection has carried, the longest of each edition.
+// dictionaries are those that one direction of a connection has carried, the longest of each edition.
 // A hub's log may go back and forth between its own edition and its server's.
-type glossaries struct {
-	places [4]*state.Glossary
+type dictionaries struct {
+	places [4]*numbered.Dictionary
 	next   int // the place that the sender gives to its next edition
 }
 
 // head returns what comes before the block in its frame.
-func (gs *glossaries) head(b bayou.Block) []byte {
-	place := slices.IndexFunc(gs.places[:], func(g *state.Glossary) bool { return g.Edition() == b.Glossary.Edition() })
+func (gs *dictionaries) head(b bayou.Block) []byte {
+	place := slices.IndexFunc(gs.places[:], func(g *numbered.Dictionary) bool { return g.Edition() == b.Dictionary.Edition() })
 	if place < 0 {
 		place, gs.next = gs.next, (gs.next+1)%len(gs.places)
 		gs.places[place] = nil
 	}
 	var news []byte
 	carried := len(gs.places[place].Definitions())
-	if all := b.Glossary.Definitions(); len(all) > carried {
-		news, gs.places[place] = PackRows(all[carried:]), b.Glossary
+	if all := b.Dictionary.Definitions(); len(all) > carried {
+		news, gs.places[place] = PackRows(all[carried:]), b.Dictionary
 	}
 	head := binary.AppendUvarint([]byte{byte(kindNumberedCommits), byte(place)}, uint64(carried))
 	return append(binary.AppendUvarint(head, uint64(len(news))), news...)
 }
 
-func (gs *glossaries) commits(body []byte) (Commits, error) {
+func (gs *dictionaries) commits(body []byte) (Commits, error) {
 	r := rowReader{rest: asString(body)}
 	place, carried, news := r.fixed(1), r.uvarint(), r.text()
 	if r.err != nil || place >= uint64(len(gs.places)) {
@@ -138,10 +138,10 @@ func (gs *glossaries) commits(body []byte) (Commits, error) {
 	if carried == 0 {
 		*g = nil
 	} else if carried != uint64(len((*g).Definitions())) {
-		return Commits{}, errors.New("the glossary is out of step with the sender's")
+		return Commits{}, errors.New("the dictionary is out of step with the sender's")
 	}
 	if news != "" {
-		definitions, err := unpack([]byte(news), state.GlossaryBytesMax)
+		definitions, err := unpack([]byte(news), numbered.DictionaryBytesMax)
 		if err == nil {
 			*g, err = (*g).Extend(definitions)
 		}

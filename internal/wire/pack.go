@@ -148,7 +148,7 @@ func UnpackRequests(packed []byte) (requests []bayou.Request, err error) {
 
 // AppendWithRequests appends a block with its Requests, as one voter sends it to another.
 func AppendWithRequests(data []byte, b bayou.Block) []byte {
-	if b.Packed == nil || b.Glossary != nil {
+	if b.Packed == nil || b.Dictionary != nil {
 		b.Packed = PackBlock(b)
 	}
 	data = append(binary.AppendUvarint(data, uint64(len(b.Packed))), b.Packed...)

@@ -63,7 +63,7 @@ func startProcess(m *machine) {
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: schema.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysSketch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
-		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
+		Spilling: spill.Policy{File: &spillFile{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },
 		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
 	}))

@@ -42,7 +42,7 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		clear(frame)
 		lent := got
 		if c, ok := got.(wire.Commits); ok {
-			c.Packed, c.Lent, c.Numbered, c.Glossary = nil, nil, nil, nil
+			c.Packed, c.Lent, c.Numbered, c.Dictionary = nil, nil, nil, nil
 			got = c
 			for j, e := range c.Entries {
 				if sent := want.(wire.Commits).Entries; j < len(sent) && e != sent[j] {
@@ -494,7 +494,7 @@ func FuzzDecode(f *testing.F) {
 					onward.carry(t, m)
 				}
 			case wire.Commits:
-				if m.Packed, m.Lent, m.Numbered, m.Glossary = nil, nil, nil, nil; err == nil {
+				if m.Packed, m.Lent, m.Numbered, m.Dictionary = nil, nil, nil, nil; err == nil {
 					onward.carry(t, m)
 				}
 			}

@@ -31,7 +31,7 @@ func oldMessages(t testing.TB) (messages []wire.Message) {
 			for _, e := range read.Entries {
 				fmt.Fprintf(sum, "%d %d %q %q\n", e.Stream, e.Seq, e.ID, e.Result)
 			}
-			read.Packed, read.Lent, read.Numbered, read.Glossary = nil, nil, nil, nil
+			read.Packed, read.Lent, read.Numbered, read.Dictionary = nil, nil, nil, nil
 			m = read
 		}
 		if err != nil || fmt.Sprintf("%.16x", sum.Sum(nil)) != block.Headers["Digest"] {

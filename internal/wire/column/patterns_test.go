@@ -11,7 +11,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/release"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
 	"emberline/internal/wire/pattern"
@@ -24,8 +24,8 @@ func (l *link) carryNumbered(t *testing.T, segments []wire.Message) {
 	t.Helper()
 	l.carry(t, segments[0])
 	for _, m := range segments[1:] {
-		want, numbered := m.(wire.Commits).Block, new(state.Numbered)
-		new(state.Numberer).Number(numbered, len(want.Entries), want.Entry)
+		want, commits := m.(wire.Commits).Block, new(numbered.Commits)
+		new(numbered.Numberer).Number(commits, len(want.Entries), want.Entry)
 		m, err := l.decoder.Decode(l.encoder.Encode(m))
 		if err != nil {
 			t.Fatal(err)
@@ -33,9 +33,9 @@ func (l *link) carryNumbered(t *testing.T, segments []wire.Message) {
 		got := m.(wire.Commits)
 		if got.Numbered == nil {
 			l.unnumbered++
-		} else if stored, err := wire.UnpackNumbered(got.Packed, got.Glossary); err != nil || !slices.Equal(stored.Entries, want.Entries) {
+		} else if stored, err := wire.UnpackNumbered(got.Packed, got.Dictionary); err != nil || !slices.Equal(stored.Entries, want.Entries) {
 			t.Fatalf("the segment from commit %d would be stored with other texts: %v", want.First, err)
-		} else if !slices.Equal(got.Numbered.Texts(), numbered.Texts()) {
+		} else if !slices.Equal(got.Numbered.Texts(), commits.Texts()) {
 			t.Fatalf("the segment from commit %d arrives with other parts as numbers", want.First)
 		}
 		if !slices.Equal(got.Entries, want.Entries) {
@@ -84,8 +84,8 @@ func TestWholeSegmentsArriveBesideRepliesOnEveryLink(t *testing.T) {
 	}
 }
 
-// The names of one edition of a glossary mean nothing in the next. The segment that fills one goes as columns.
-func TestNumbersOutliveAFullGlossary(t *testing.T) {
+// The names of one edition of a dictionary mean nothing in the next. The segment that fills one goes as columns.
+func TestNumbersOutliveAFullDictionary(t *testing.T) {
 	entries := make([]bayou.Entry, 12_000)
 	for i := range entries {
 		row := schema.Effect{Kind: schema.PutBooking, Status: schema.StatusCancelled, Crew: fmt.Sprintf("%0200d", i*(i%2)), Incident: fmt.Sprint(i / 7 % 5)}
@@ -154,7 +154,7 @@ func TestALinkChangesBetweenItsOwnPatternsAndSharedOnes(t *testing.T) {
 func TestAlteredResultsGoAsPatterns(t *testing.T) {
 	w := badDay(0)
 	results := slices.Concat(w.entries(w.offered(w.writes(w.away, 2000, 1))), oddEntries(1))
-	e, d, n := new(pattern.Encoder), new(pattern.Decoder), new(state.Numbered)
+	e, d, n := new(pattern.Encoder), new(pattern.Decoder), new(numbered.Commits)
 	for range long.Count(200, 2000, 40_000) {
 		b := bayou.Block{First: 1, Entries: make([]bayou.Entry, 20)}
 		for i := range b.Entries {
@@ -181,7 +181,7 @@ func TestEveryCutOfPatternsIsRefused(t *testing.T) {
 	for _, n := range []int{1, 60} {
 		message, _ := new(pattern.Encoder).Append(nil, bayou.Block{Entries: w.inTouch(w.writes(w.others, n, 1))})
 		for cut := range message {
-			if err := new(pattern.Decoder).Decode(message[:cut], 0, new(state.Numbered)); err == nil {
+			if err := new(pattern.Decoder).Decode(message[:cut], 0, new(numbered.Commits)); err == nil {
 				t.Errorf("accepted %d of %d bytes", cut, len(message))
 			}
 		}
@@ -206,8 +206,8 @@ func TestDamagedPatternsAreRefusedOrStoredAsTheyAreSpelled(t *testing.T) {
 			d := wire.NewDecoder()
 			_, _ = d.Decode(first)
 			m, _ := d.Decode(w.damaged(second))
-			if c, _ := m.(wire.Commits); c.Glossary != nil {
-				if stored, err := wire.UnpackNumbered(c.Packed, c.Glossary); err != nil || !slices.Equal(stored.Entries, c.Entries) {
+			if c, _ := m.(wire.Commits); c.Dictionary != nil {
+				if stored, err := wire.UnpackNumbered(c.Packed, c.Dictionary); err != nil || !slices.Equal(stored.Entries, c.Entries) {
 					t.Fatalf("what would be stored is not what the digest is taken of: %v", err)
 				}
 			}

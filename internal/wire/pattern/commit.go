@@ -6,38 +6,38 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 var little = binary.LittleEndian
 
 // A commit is the one at hand, with what its later fields are predicted from.
 type commit struct {
-	state.Fields
+	numbered.Fields
 	csn     uint64
 	shape   *shape
 	stream  *stream
 	sender  *sender
-	subject state.NumberedID // the booking that it is about
-	named   state.NumberedID // the last other id in it
-	former  booking          // the subject, as it was before
+	subject numbered.ID // the booking that it is about
+	named   numbered.ID // the last other id in it
+	former  booking     // the subject, as it was before
 
-	like      []state.NumberedSlot // the last slots in it, or else the subject's former one
-	likeIsOwn bool                 // those are this commit's
-	labelled  bool                 // it has a row
+	like      []numbered.Slot // the last slots in it, or else the subject's former one
+	likeIsOwn bool            // those are this commit's
+	labelled  bool            // it has a row
 	rowEnd    schema.Minute
 	lastEnd   schema.Minute // of its last answer
 	hadAnswer bool
 
 	// Room to build texts and lists in.
 	spellings, tail, rest, scratch []byte
-	slots                          []state.NumberedSlot
+	slots                          []numbered.Slot
 	spoken                         []schema.KeptWord
 }
 
 type shape struct {
-	state.Outline
-	term  state.Term
+	numbered.Outline
+	term  numbered.Term
 	place int // among the model's
 }
 
@@ -47,7 +47,7 @@ type stream struct {
 	answered  uint64 // the commit that an answer of it had last
 	mood      int    // how many of its latest results had notices
 	run       int    // commits of its first sender in a row
-	given     state.Term
+	given     numbered.Term
 	hasGiven  bool
 	senders   []sender // the latest first
 	incidents ranking  // a replica stands in one camp, and so hears of few
@@ -56,8 +56,8 @@ type stream struct {
 
 // A sender is a client of one stream, and the author it writes as. Either may be noTerm.
 type sender struct {
-	client, author     state.Term
-	given, crew        state.Term // the latter is the one that it books for most, by a running vote
+	client, author     numbered.Term
+	given, crew        numbered.Term // the latter is the one that it books for most, by a running vote
 	votes              uint8
 	speaker, firstLine uint16 // of the last row of a request that it has caused
 	line               uint64 // the first of its last edit
@@ -65,7 +65,7 @@ type sender struct {
 }
 
 const (
-	noTerm = ^state.Term(0)
+	noTerm = ^numbered.Term(0)
 	// The least recent are forgotten beyond these.
 	recentStreamsMax, sendersMax = 2048, 128
 )
@@ -96,7 +96,7 @@ func (m *model) code(csn uint64) {
 	case s.Whole:
 		m.recall(&m.ID)
 	case s.Put:
-		m.Resource = m.term(colTerm.by(9), state.ResourceTerm, m.Resource)
+		m.Resource = m.term(colTerm.by(9), numbered.ResourceTerm, m.Resource)
 	default:
 		key = m.row()
 	}
@@ -123,7 +123,7 @@ func (m *model) enter() {
 		back = 1 + slices.Index(m.recent, m.Stream)
 	}
 	if back = m.count(colStream.by(m.run), back, len(m.recent)); back == 0 {
-		m.recent = append(m.recent[:min(len(m.recent), recentStreamsMax-1)], m.anyTerm(state.StreamTerm, m.Stream))
+		m.recent = append(m.recent[:min(len(m.recent), recentStreamsMax-1)], m.anyTerm(numbered.StreamTerm, m.Stream))
 		back = len(m.recent)
 	}
 	toFront(m.recent, back-1)
@@ -143,7 +143,7 @@ func (m *model) outline() {
 		place = int(m.shapeOf[m.Shape])
 	}
 	if place = m.exactly(colShape.by(m.stream.mood>>moodBits), place, len(m.shapes)); place == 0 {
-		t := m.newTerm(state.ShapeTerm, m.Shape)
+		t := m.newTerm(numbered.ShapeTerm, m.Shape)
 		m.learn(1, 0)
 		m.shapes, m.shapeOf = append(m.shapes, shape{m.numberer.Outline(t), t, len(m.shapes)}), grown(m.shapeOf, int(t))
 		place, m.shapeOf[t] = len(m.shapes), uint16(len(m.shapes))
@@ -164,10 +164,10 @@ func (m *model) from() {
 	if back = m.count(colSender.by(circumstance), back, len(s.senders)); back == 0 {
 		from := sender{client: noTerm, author: noTerm, given: noTerm, crew: noTerm}
 		if shape.Counted {
-			from.client = m.term(colTerm.by(10), state.ClientTerm, m.ID.Client)
+			from.client = m.term(colTerm.by(10), numbered.ClientTerm, m.ID.Client)
 		}
 		if !shape.Whole {
-			from.author = m.anyTerm(state.AuthorTerm, m.Author)
+			from.author = m.anyTerm(numbered.AuthorTerm, m.Author)
 		}
 		m.learn(0, 24)
 		s.senders = append(s.senders[:min(len(s.senders), sendersMax-1)], from)
@@ -215,9 +215,9 @@ func (m *model) quirks() {
 }
 
 // credentials codes those to which a stream has given an answer.
-func (m *model) credentials(s *stream, given state.Term) state.Term {
+func (m *model) credentials(s *stream, given numbered.Term) numbered.Term {
 	if !s.hasGiven || !m.flag(colQuirks.by(6), given == s.given) {
-		s.given, s.hasGiven = m.anyTerm(state.GivenTerm, given), true
+		s.given, s.hasGiven = m.anyTerm(numbered.GivenTerm, given), true
 	}
 	return s.given
 }
@@ -250,15 +250,15 @@ func (m *model) row() (key uint64) {
 }
 
 // labels codes a crew and an incident. An office books for all camps, but few crews work at one incident.
-func (m *model) labels(crew, incident state.Term) (_, _ state.Term) {
+func (m *model) labels(crew, incident numbered.Term) (_, _ numbered.Term) {
 	const votesMax = 8
-	incident = m.among(&m.stream.incidents, colIncident, state.IncidentTerm, incident)
+	incident = m.among(&m.stream.incidents, colIncident, numbered.IncidentTerm, incident)
 	from := m.sender
 	if from.crew != noTerm && m.flag(colLabels.by(2+int(from.votes)), crew == from.crew) {
 		from.votes = min(from.votes+2, votesMax)
 		return from.crew, incident
 	}
-	if crew = m.among(&m.incidents[incident], colCrew, state.CrewTerm, crew); from.votes == 0 {
+	if crew = m.among(&m.incidents[incident], colCrew, numbered.CrewTerm, crew); from.votes == 0 {
 		from.crew = crew
 	} else {
 		from.votes--

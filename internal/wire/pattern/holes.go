@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // This file fills the holes of patterns. An encoder fills them too, and so finds out if a decoder would not get the same text.
@@ -180,7 +180,7 @@ func (m *model) fillHole(b []byte, s *step, field string) []byte {
 	case holeNote:
 		return m.note(b, in.Text())
 	case holePerson:
-		return m.numberer.AppendText(b, state.AuthorTerm, m.person(m.readTerm(&in, state.AuthorTerm)))
+		return m.numberer.AppendText(b, numbered.AuthorTerm, m.person(m.readTerm(&in, numbered.AuthorTerm)))
 	case holeTime:
 		at := uint32(m.near(colQuirks.by(7+detail), uint64(m.at), in.Uint64()))
 		if detail == 0 {
@@ -192,13 +192,13 @@ func (m *model) fillHole(b []byte, s *step, field string) []byte {
 	case holeSubject, holeID:
 		return m.appendID(b, s, in.Text())
 	case holeLabels:
-		crew, incident := m.readTerm(&in, state.CrewTerm), m.readTerm(&in, state.IncidentTerm)
+		crew, incident := m.readTerm(&in, numbered.CrewTerm), m.readTerm(&in, numbered.IncidentTerm)
 		if m.labelled && m.flag(colLabels.by(1), crew == m.Crew && incident == m.Incident) {
 			crew, incident = m.Crew, m.Incident
 		} else {
 			crew, incident = m.labels(crew, incident)
 		}
-		return m.numberer.AppendText(m.numberer.AppendText(b, state.CrewTerm, crew), state.IncidentTerm, incident)
+		return m.numberer.AppendText(m.numberer.AppendText(b, numbered.CrewTerm, crew), numbered.IncidentTerm, incident)
 	case holeSlots:
 		return m.appendSlots(b, &in, detail)
 	case holeLines:
@@ -231,37 +231,37 @@ func (m *model) fillHole(b []byte, s *step, field string) []byte {
 	return m.keptWords(b, &in)
 }
 
-func (m *model) readTerm(in *schema.RowReader, kind state.TermKind) state.Term {
+func (m *model) readTerm(in *schema.RowReader, kind numbered.TermKind) numbered.Term {
 	if !m.encoding {
 		return 0
 	}
 	return m.termOf(kind, in.Text())
 }
 
-func (m *model) person(t state.Term) state.Term {
+func (m *model) person(t numbered.Term) numbered.Term {
 	if author := m.sender.author; author != noTerm && m.flag(colNamed.by(24+oneIf(m.shape.Whole)), t == author) {
 		return author
 	}
-	return m.term(colTerm.by(14), state.AuthorTerm, t)
+	return m.term(colTerm.by(14), numbered.AuthorTerm, t)
 }
 
 func (m *model) appendCredentials(b []byte, s *stream, text string) []byte {
-	var given state.Term
+	var given numbered.Term
 	if m.encoding {
-		given = m.termOf(state.GivenTerm, text)
+		given = m.termOf(numbered.GivenTerm, text)
 	}
-	return append(b, m.numberer.Text(state.GivenTerm, m.credentials(s, given))...)
+	return append(b, m.numberer.Text(numbered.GivenTerm, m.credentials(s, given))...)
 }
 
 // appendID codes an id, which mostly is one that the commit has had already.
 func (m *model) appendID(b []byte, s *step, text string) []byte {
 	const subject, own, again, counted, spelled = 0, 1, 2, 3, 4
-	var id state.NumberedID
+	var id numbered.ID
 	var form int
 	if m.encoding {
 		id = m.numberer.NumberID(text)
-		if form = slices.Index([]state.NumberedID{m.subject, m.ID, m.named}, id); form < 0 {
-			form = counted + oneIf(id.Spelling != "")
+		if form = slices.Index([]numbered.ID{m.subject, m.ID, m.named}, id); form < 0 {
+			form = counted + oneIf(id.Packed != "")
 		}
 	}
 	switch form = m.exactly(colNamed.by(int(s.detail%8)*2+oneIf(m.shape.Target)), form, spelled); form {
@@ -296,7 +296,7 @@ func (m *model) appendSlots(b []byte, in *schema.RowReader, detail int) []byte {
 	m.slots = slices.Grow(m.slots[:0], count)[:count]
 	for i := range count * oneIf(m.encoding) {
 		s := &m.slots[i]
-		s.Resource, s.Start = m.readTerm(in, state.ResourceTerm), schema.Minute(in.Uint32())
+		s.Resource, s.Start = m.readTerm(in, numbered.ResourceTerm), schema.Minute(in.Uint32())
 		s.End, s.Choice = s.Start+schema.Minute(in.Uint32()), in.Byte()
 	}
 	situation := oneIf(len(m.like) > 0) + oneIf(m.likeIsOwn)
@@ -308,7 +308,7 @@ func (m *model) appendSlots(b []byte, in *schema.RowReader, detail int) []byte {
 	}
 	b, m.lastEnd = append(b, byte(count)), 0
 	for _, s := range m.slots {
-		b = schema.AppendUint32(m.numberer.AppendText(b, state.ResourceTerm, s.Resource), uint32(s.Start))
+		b = schema.AppendUint32(m.numberer.AppendText(b, numbered.ResourceTerm, s.Resource), uint32(s.Start))
 		b, m.lastEnd = append(schema.AppendUint32(b, uint32(s.End-s.Start)), s.Choice), max(m.lastEnd, s.End)
 	}
 	return b
@@ -337,7 +337,7 @@ func (m *model) until(at schema.Minute, says int) schema.Minute {
 type answerPlace struct {
 	seq, commit uint64
 	check       uint32
-	stream      state.Term
+	stream      numbered.Term
 	digits      uint8 // the last two of its id
 }
 
@@ -385,15 +385,15 @@ func (m *model) answerPlace(stream uint64, p answerPlace) answerPlace {
 }
 
 // answerStream codes the stream of a copy, which is mostly the commit's.
-func (m *model) answerStream(id uint64) state.Term {
+func (m *model) answerStream(id uint64) numbered.Term {
 	if m.flag(colAnswer.by(7), id == m.stream.id) {
 		return m.Stream
 	}
-	var t state.Term
+	var t numbered.Term
 	if m.encoding {
-		t = m.termOf(state.StreamTerm, string(little.AppendUint64(make([]byte, 0, 8), id)))
+		t = m.termOf(numbered.StreamTerm, string(little.AppendUint64(make([]byte, 0, 8), id)))
 	}
-	t = m.term(colAnswer.by(8), state.StreamTerm, t)
+	t = m.term(colAnswer.by(8), numbered.StreamTerm, t)
 	m.stream = &m.streams[m.Stream] // which may have moved
 	return t
 }

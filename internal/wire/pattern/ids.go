@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // A client is the part of an id before its counter.
@@ -24,20 +24,20 @@ const standingMax = 1 << 13
 // ownID codes the id of the commit.
 func (m *model) ownID() {
 	if !m.shape.Counted {
-		m.ID = state.NumberedID{Spelling: m.spelling(m.ID.Spelling)}
+		m.ID = numbered.ID{Packed: m.spelling(m.ID.Packed)}
 		return
 	}
 	c := &m.clients[m.sender.client]
 	next := c.counter + 1
 	c.counter = m.near(colCounter.by(c.skipped+8*oneIf(m.shape.Whole)), next, m.ID.Counter)
 	c.skipped = c.skipped&3<<1 | oneIf(c.counter != next)
-	m.ID = state.NumberedID{Client: m.sender.client, Counter: c.counter}
+	m.ID = numbered.ID{Client: m.sender.client, Counter: c.counter}
 }
 
 // booked notes that the commit's id is a booking's, so that later edits can name it cheaply.
 func (m *model) booked() {
 	if !m.shape.Counted {
-		m.loose.add(m.ID.Spelling, m.encoding)
+		m.loose.add(m.ID.Packed, m.encoding)
 		return
 	}
 	c, counter := &m.clients[m.ID.Client], uint32(m.ID.Counter)
@@ -51,9 +51,9 @@ func (m *model) booked() {
 }
 
 // target codes an id that a result names.
-func (m *model) target(id *state.NumberedID, counted bool, circumstance int, cancels bool) {
+func (m *model) target(id *numbered.ID, counted bool, circumstance int, cancels bool) {
 	if !counted {
-		*id = state.NumberedID{Spelling: m.uncountedTarget(id.Spelling)}
+		*id = numbered.ID{Packed: m.uncountedTarget(id.Packed)}
 		return
 	}
 	const ofOther, notStanding = 0, 1 // and then how far back it is among those that stand
@@ -69,13 +69,13 @@ func (m *model) target(id *state.NumberedID, counted bool, circumstance int, can
 	}
 	switch code = m.count(colTarget.by(circumstance), code, limit); code {
 	case ofOther:
-		c := m.among(&m.stream.edited, colTarget.by(24), state.ClientTerm, id.Client)
-		*id = state.NumberedID{Client: c, Counter: m.near(colTarget.by(16+oneIf(m.clients[c].counter == 0)), m.clients[c].counter, id.Counter)}
+		c := m.among(&m.stream.edited, colTarget.by(24), numbered.ClientTerm, id.Client)
+		*id = numbered.ID{Client: c, Counter: m.near(colTarget.by(16+oneIf(m.clients[c].counter == 0)), m.clients[c].counter, id.Counter)}
 	case notStanding:
-		*id = state.NumberedID{Client: own, Counter: m.near(colTarget.by(18), m.clients[own].counter, id.Counter)}
+		*id = numbered.ID{Client: own, Counter: m.near(colTarget.by(18), m.clients[own].counter, id.Counter)}
 	default:
 		at := len(standing) - (code - notStanding)
-		if *id = (state.NumberedID{Client: own, Counter: uint64(standing[at])}); cancels {
+		if *id = (numbered.ID{Client: own, Counter: uint64(standing[at])}); cancels {
 			m.clients[own].standing = append(standing[:at], standing[at+1:]...)
 		}
 	}
@@ -139,7 +139,7 @@ func (m *model) otherID(b []byte, id string) []byte {
 		}
 		return b
 	}
-	at := m.word(&m.stems, colStem.by(int(state.TermKinds)), stem)
+	at := m.word(&m.stems, colStem.by(int(numbered.TermKinds)), stem)
 	m.loose.numbers = grown(m.loose.numbers, int(at))
 	m.loose.numbers[at] = m.near(colUUID.by(4), m.loose.numbers[at]+1, number)
 	return appendNumber(m.stems.append(b, at), m.loose.numbers[at])
@@ -181,11 +181,11 @@ func (r *looseIDs) add(spelling string, indexed bool) {
 }
 
 // keyOf gives consecutive ids neighbouring keys, so that what is remembered of them is in the processor's cache.
-func (m *model) keyOf(id *state.NumberedID) uint64 {
-	if id.Spelling == "" {
+func (m *model) keyOf(id *numbered.ID) uint64 {
+	if id.Packed == "" {
 		return m.clients[id.Client].hash + id.Counter
 	}
-	return xxhash.Sum64String(id.Spelling)
+	return xxhash.Sum64String(id.Packed)
 }
 
 func mix(v uint64) uint64 {
@@ -206,19 +206,19 @@ type booking struct {
 	start                            schema.Minute
 	seq, commit                      uint32
 	length                           uint16 // zero if it has had no slot
-	resource, crew, incident, stream state.Term
+	resource, crew, incident, stream numbered.Term
 	check                            uint8
 	known                            bool
 }
 
 func checkOf(key uint64) uint8 { return uint8(key>>16 ^ key>>32) }
 
-func (b *booking) slot() state.NumberedSlot {
-	return state.NumberedSlot{Window: schema.Window{Start: b.start, End: b.start + schema.Minute(b.length)}, Resource: b.resource}
+func (b *booking) slot() numbered.Slot {
+	return numbered.Slot{Window: schema.Window{Start: b.start, End: b.start + schema.Minute(b.length)}, Resource: b.resource}
 }
 
 // recall finds what is remembered of a booking, and returns its key.
-func (m *model) recall(id *state.NumberedID) (key uint64) {
+func (m *model) recall(id *numbered.ID) (key uint64) {
 	key, m.former = m.keyOf(id), booking{}
 	if places := m.bookings.places; places != nil {
 		if b := &places[key&uint64(len(places)-1)]; b.known && b.check == checkOf(key) {
@@ -238,7 +238,7 @@ func (m *model) remember(key uint64) {
 	} else if len(b.places) < bookingsMax && 4*b.count > len(b.places) {
 		b.places = slices.Repeat(b.places, 4) // each is then found in one of its places
 	}
-	var slot state.NumberedSlot
+	var slot numbered.Slot
 	if len(m.Slots) > 0 {
 		slot = m.Slots[0]
 	} else if len(m.like) > 0 {

@@ -6,35 +6,35 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // This file codes terms and words, and spells those that are new.
 
 // term codes a term by its rank among all of its kind.
-func (m *model) term(col column, kind state.TermKind, t state.Term) state.Term {
+func (m *model) term(col column, kind numbered.TermKind, t numbered.Term) numbered.Term {
 	number, ok := m.terms[kind].code(&m.sheet, col, uint16(t))
 	if !ok {
 		number = uint16(m.newTerm(kind, t))
 		m.terms[kind].add(number)
 	}
-	return state.Term(number)
+	return numbered.Term(number)
 }
 
 // anyTerm is term for a field that is too rare for a column of its own.
-func (m *model) anyTerm(kind state.TermKind, t state.Term) state.Term {
+func (m *model) anyTerm(kind numbered.TermKind, t numbered.Term) numbered.Term {
 	return m.term(colTerm.by(int(kind)), kind, t)
 }
 
 // among codes a term by its rank among a few that are likely.
-func (m *model) among(likely *ranking, col column, kind state.TermKind, t state.Term) state.Term {
+func (m *model) among(likely *ranking, col column, kind numbered.TermKind, t numbered.Term) numbered.Term {
 	number, ok := likely.code(&m.sheet, col.by(sizeOf(len(likely.members))), uint16(t))
 	if !ok {
 		m.learn(0, 4)
 		number = uint16(m.anyTerm(kind, t))
 		likely.add(number)
 	}
-	return state.Term(number)
+	return numbered.Term(number)
 }
 
 // learn counts the memory of something that the model will keep.
@@ -44,13 +44,13 @@ func (m *model) learn(things, bytes int) {
 }
 
 // termOf returns an encoder's term for a text.
-func (m *model) termOf(kind state.TermKind, text string) state.Term {
+func (m *model) termOf(kind numbered.TermKind, text string) numbered.Term {
 	t, ok := m.numberer.Term(kind, text)
 	require(ok, "no room for a term")
 	return t
 }
 
-func (m *model) newTerm(kind state.TermKind, t state.Term) state.Term {
+func (m *model) newTerm(kind numbered.TermKind, t numbered.Term) numbered.Term {
 	var given string
 	if m.encoding {
 		given = m.numberer.Text(kind, t)
@@ -58,27 +58,27 @@ func (m *model) newTerm(kind state.TermKind, t state.Term) state.Term {
 	var text []byte
 	var stem uint16
 	switch room := make([]byte, 0, 64); kind {
-	case state.ShapeTerm:
-		for i := range m.count(colShapeByte, len(given), state.TermBytesMax) {
+	case numbered.ShapeTerm:
+		for i := range m.count(colShapeByte, len(given), numbered.TermBytesMax) {
 			room = append(room, m.symbol(colShapeByte.by(1+i), byteAt(given, i)))
 		}
 		text = room
-	case state.StreamTerm, state.GivenTerm:
+	case numbered.StreamTerm, numbered.GivenTerm:
 		text = m.random(room, kind, given)
 	default:
 		text, stem = m.name(room, int(kind), given)
 	}
 	t = m.termOf(kind, string(text))
 	switch m.lastText[kind] = m.numberer.Text(kind, t); kind {
-	case state.StreamTerm:
+	case numbered.StreamTerm:
 		m.streams = grown(m.streams, int(t))
 		m.streams[t].id = little.Uint64(text)
-	case state.ClientTerm:
+	case numbered.ClientTerm:
 		m.clients = grown(m.clients, int(t))
 		m.clients[t].hash = mix(uint64(len(m.terms[kind].members)))
-	case state.IncidentTerm:
+	case numbered.IncidentTerm:
 		m.incidents = grown(m.incidents, int(t))
-	case state.ResourceTerm:
+	case numbered.ResourceTerm:
 		m.units = grown(m.units, int(t))
 		m.units[t].stem = stem
 	}
@@ -93,9 +93,9 @@ func byteAt(text string, i int) byte {
 }
 
 // random codes a text whose bytes are random, but may be those of the last of its kind.
-func (m *model) random(b []byte, kind state.TermKind, text string) []byte {
+func (m *model) random(b []byte, kind numbered.TermKind, text string) []byte {
 	last, same := m.lastText[kind], 0
-	for i := range m.count(colTextLength.by(1+oneIf(kind == state.GivenTerm)), len(text), state.TermBytesMax) {
+	for i := range m.count(colTextLength.by(1+oneIf(kind == numbered.GivenTerm)), len(text), numbered.TermBytesMax) {
 		v := byteAt(text, i)
 		if same = oneIf(m.flag(colTerm.by(16+min(i, 22)*2+same), v == byteAt(last, i))); same != 0 {
 			b = append(b, byteAt(last, i))

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // An outliner takes texts apart into patterns and their fields. It is all that knows how effects are laid out, and only an encoder has use for it.
@@ -87,7 +87,7 @@ func (o *outliner) text(h hole, detail, limit int) {
 	}
 }
 
-func (o *outliner) person() { o.text(holePerson, 0, state.TermBytesMax) }
+func (o *outliner) person() { o.text(holePerson, 0, numbered.TermBytesMax) }
 
 // These are the circumstances of ids.
 const (
@@ -100,13 +100,13 @@ const (
 	idOfAttribute
 )
 
-func (o *outliner) id(h hole, circumstance int) { o.text(h, circumstance, state.TermBytesMax) }
+func (o *outliner) id(h hole, circumstance int) { o.text(h, circumstance, numbered.TermBytesMax) }
 
 func (o *outliner) labels() {
 	if crew, incident := o.in.Text(), o.in.Text(); crew == "" && incident == "" {
 		o.keep()
 	} else {
-		o.in.Require(max(len(crew), len(incident)) <= state.TermBytesMax)
+		o.in.Require(max(len(crew), len(incident)) <= numbered.TermBytesMax)
 		o.leave(holeLabels, 0)
 	}
 }
@@ -123,7 +123,7 @@ const (
 func (o *outliner) slots(circumstance int) (count, searches int) {
 	count = o.in.Count(schema.SlotsMax)
 	for range count {
-		o.in.Require(len(o.in.Text()) <= state.TermBytesMax)
+		o.in.Require(len(o.in.Text()) <= numbered.TermBytesMax)
 		o.in.Uint32()
 		o.in.Uint32()
 		searches += oneIf(o.in.Count(schema.ChoiceMax) != 0)
@@ -145,7 +145,7 @@ func (o *outliner) credentials() bool {
 }
 
 // tail outlines the end of a commit's first effect.
-func (o *outliner) tail(text string, of *state.Outline) {
+func (o *outliner) tail(text string, of *numbered.Outline) {
 	if o.reset(text); of.Put {
 		o.in.Text()
 		o.keep()
@@ -177,7 +177,7 @@ func (o *outliner) rowTail(flags byte) {
 }
 
 // begin takes the rest of a commit, for next.
-func (o *outliner) begin(rest string, of *state.Outline) {
+func (o *outliner) begin(rest string, of *numbered.Outline) {
 	o.rest, o.effects, o.whole, o.wanted = schema.ReadRow(rest), int(of.RestEffects), of.Whole, false
 }
 

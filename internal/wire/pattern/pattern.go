@@ -24,17 +24,17 @@ import (
 	"unsafe"
 
 	"emberline/internal/bayou"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // A model is what one end has learned from the messages so far.
 type model struct {
 	sheet
-	numberer state.Numberer
+	numberer numbered.Numberer
 	learned  int // bytes of words and patterns
 
-	terms     [state.TermKinds]ranking
-	lastText  [state.TermKinds]string
+	terms     [numbered.TermKinds]ranking
+	lastText  [numbered.TermKinds]string
 	words     vocabulary // of notes
 	stems     vocabulary // of names
 	patterns  patterns
@@ -44,8 +44,8 @@ type model struct {
 	clients   []client
 	incidents []ranking // of their crews
 	units     []unit
-	recent    []state.Term // streams, the latest first
-	run       int          // commits of that one in a row
+	recent    []numbered.Term // streams, the latest first
+	run       int             // commits of that one in a row
 	circles   []circle
 	areas     areas
 	bookings  bookings
@@ -70,7 +70,7 @@ func (m *model) full() bool {
 // An Encoder encodes the messages of one direction of one connection, or of one span. Its zero value is ready for use.
 type Encoder struct {
 	model    *model
-	numbered state.Numbered
+	numbered numbered.Commits
 }
 
 // Append appends the encoding of a block's entries. It reports false if they must travel in some other way, and then starts afresh.
@@ -78,7 +78,7 @@ type Encoder struct {
 // A message is twice its count of commits, plus one if it starts a new model, and then its sheet.
 func (e *Encoder) Append(b []byte, block bayou.Block) (_ []byte, ok bool) {
 	count := len(block.Entries)
-	if count > state.NumberedMax {
+	if count > numbered.CommitsMax {
 		return nil, false
 	}
 	header := uint64(count) << 1
@@ -105,9 +105,9 @@ func (e *Encoder) Append(b []byte, block bayou.Block) (_ []byte, ok bool) {
 type Decoder struct{ model *model }
 
 // Decode is the inverse of Encoder.Append, given the block's first commit. It fills n, which shares no memory with the message.
-func (d *Decoder) Decode(message []byte, first bayou.CSN, n *state.Numbered) error {
+func (d *Decoder) Decode(message []byte, first bayou.CSN, n *numbered.Commits) error {
 	header, size := binary.Uvarint(message)
-	if size <= 0 || header>>1 > state.NumberedMax {
+	if size <= 0 || header>>1 > numbered.CommitsMax {
 		return errors.New("patterns: bad count")
 	} else if header&1 != 0 {
 		d.model = new(model)
@@ -134,7 +134,7 @@ func (d *Decoder) Decode(message []byte, first bayou.CSN, n *state.Numbered) err
 }
 
 // textsMax bounds the texts of one message. A spelling is a byte longer than its id.
-const textsMax = bayou.BlockBytesMax + state.NumberedMax
+const textsMax = bayou.BlockBytesMax + numbered.CommitsMax
 
 // A failure ends a message at once. It travels as a panic, but never out of this package, so that no step has to look for an earlier one.
 type failure string

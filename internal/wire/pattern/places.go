@@ -5,7 +5,7 @@ import (
 
 	rules "emberline/internal/booking"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // This file codes places. Most repeat one that the model has had for the same unit.
@@ -19,8 +19,8 @@ type areas struct {
 
 type area struct {
 	middle geo.Point
-	places int32        // on how many that rests
-	units  []state.Term // the first with each stem
+	places int32           // on how many that rests
+	units  []numbered.Term // the first with each stem
 }
 
 const (
@@ -50,7 +50,7 @@ func (as *areas) find(p geo.Point, likely int) int {
 }
 
 // moved codes the new position of a unit.
-func (m *model) moved(r state.Term, p geo.Point) geo.Point {
+func (m *model) moved(r numbered.Term, p geo.Point) geo.Point {
 	u := &m.units[r]
 	if p, spelled := m.locate(colPlace.by(oneIf(u.at != geo.Point{})), r, p, u.at); spelled {
 		u.at, u.was = p, u.at
@@ -59,7 +59,7 @@ func (m *model) moved(r state.Term, p geo.Point) geo.Point {
 }
 
 // wantedAt codes where a crew has wanted a unit, which is where it said that it stood, or else where the unit had been.
-func (m *model) wantedAt(r state.Term, p geo.Point) geo.Point {
+func (m *model) wantedAt(r numbered.Term, p geo.Point) geo.Point {
 	u := &m.units[r]
 	p, spelled := m.locate(colPlace.by(2+oneIf(u.at != geo.Point{})), r, p, u.at, u.asked, rules.OnGrid(u.at), rules.OnGrid(u.was))
 	if spelled {
@@ -69,7 +69,7 @@ func (m *model) wantedAt(r state.Term, p geo.Point) geo.Point {
 }
 
 // locate codes a place that is at or near a unit. It may be one of those that are likely, or close to the first of them.
-func (m *model) locate(col column, r state.Term, p geo.Point, likely ...geo.Point) (_ geo.Point, spelled bool) {
+func (m *model) locate(col column, r numbered.Term, p geo.Point, likely ...geo.Point) (_ geo.Point, spelled bool) {
 	const onGrid, beside, elsewhere, listed = 1, 2, 4, 8
 	as, u := &m.areas, &m.units[r]
 	form, guess, found := 0, int(u.area)-1, 0
@@ -109,13 +109,13 @@ func (m *model) locate(col column, r state.Term, p geo.Point, likely ...geo.Poin
 }
 
 // settle notes where a unit is. Units of one sort at one fire stand in for each other.
-func (m *model) settle(r state.Term, area int, p geo.Point) {
+func (m *model) settle(r numbered.Term, area int, p geo.Point) {
 	const inertia = 64
 	a, u := &m.areas.list[area], &m.units[r]
 	a.places, m.areas.last = min(a.places+1, inertia), p
 	a.middle = geo.Point{Lat: a.middle.Lat + (p.Lat-a.middle.Lat)/a.places, Lon: a.middle.Lon + (p.Lon-a.middle.Lon)/a.places}
 	if u.area == 0 && len(m.circleOf(r).members) <= looseMax {
-		if i := slices.IndexFunc(a.units, func(other state.Term) bool { return m.units[other].stem == u.stem }); i >= 0 {
+		if i := slices.IndexFunc(a.units, func(other numbered.Term) bool { return m.units[other].stem == u.stem }); i >= 0 {
 			m.merge(a.units[i], r)
 		} else if len(a.units) < stemsPerAreaMax {
 			a.units = append(a.units, r)

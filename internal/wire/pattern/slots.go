@@ -3,7 +3,7 @@ package pattern
 import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 )
 
 // How the resource and the window of a slot are coded. Each is beside a like slot, if there is one.
@@ -22,9 +22,9 @@ const (
 )
 
 // codeSlots codes each beside the one in its place in m.like, or else beside the first. They then become m.like.
-func (m *model) codeSlots(col column, slots []state.NumberedSlot) {
+func (m *model) codeSlots(col column, slots []numbered.Slot) {
 	for i := range slots {
-		var like *state.NumberedSlot
+		var like *numbered.Slot
 		if i < len(m.like) && (m.likeIsOwn || i == 0) {
 			like = &m.like[i]
 		} else if i > 0 {
@@ -37,7 +37,7 @@ func (m *model) codeSlots(col column, slots []state.NumberedSlot) {
 }
 
 // slot codes one beside a like one, which may be nil. If that is of the same commit, the two resources are likely to stand in for each other.
-func (m *model) slot(col column, s, like *state.NumberedSlot, sameCommit bool) {
+func (m *model) slot(col column, s, like *numbered.Slot, sameCommit bool) {
 	const choiceFollows = 15
 	var form byte
 	if m.encoding {
@@ -56,7 +56,7 @@ func (m *model) slot(col column, s, like *state.NumberedSlot, sameCommit bool) {
 	require(m.former.length > 0 || form&3 != resourceFormer && form>>2&3 != windowFormer, "no former slot")
 	switch form & 3 {
 	case resourceRanked:
-		if s.Resource = m.term(colTerm.by(11+oneIf(sameCommit)), state.ResourceTerm, s.Resource); sameCommit {
+		if s.Resource = m.term(colTerm.by(11+oneIf(sameCommit)), numbered.ResourceTerm, s.Resource); sameCommit {
 			m.acquaint(like.Resource, s.Resource)
 		}
 	case resourceAlike:
@@ -80,7 +80,7 @@ func (m *model) slot(col column, s, like *state.NumberedSlot, sameCommit bool) {
 	}
 }
 
-func (m *model) formOf(s, like *state.NumberedSlot) (form byte) {
+func (m *model) formOf(s, like *numbered.Slot) (form byte) {
 	if like == nil {
 		return 0
 	}
@@ -103,10 +103,10 @@ func (m *model) formOf(s, like *state.NumberedSlot) (form byte) {
 	return form
 }
 
-func (m *model) freshSlot(s *state.NumberedSlot) {
+func (m *model) freshSlot(s *numbered.Slot) {
 	const inertia = 16 // of the usual start, in bookings
 	length, from := s.End-s.Start, m.usual/60*60
-	s.Resource = m.term(colTerm.by(13), state.ResourceTerm, s.Resource)
+	s.Resource = m.term(colTerm.by(13), numbered.ResourceTerm, s.Resource)
 	s.Start = schema.Minute(from + m.split(colHour, colMinute, 60, int64(s.Start)-from))
 	s.End = s.Start + m.length(length)
 	if m.bookings.count < inertia {
@@ -145,7 +145,7 @@ type unit struct {
 
 // A circle is resources that have stood in for each other, directly or through others. They are likely to do so again, and to be close together.
 type circle struct {
-	members []state.Term
+	members []numbered.Term
 	area    uint16 // of the last that was located
 }
 
@@ -157,7 +157,7 @@ const (
 )
 
 // seat codes a resource that is in the circle of another.
-func (m *model) seat(other, r state.Term) state.Term {
+func (m *model) seat(other, r numbered.Term) numbered.Term {
 	members := m.circleOf(other).members
 	var seat int
 	if m.encoding {
@@ -168,7 +168,7 @@ func (m *model) seat(other, r state.Term) state.Term {
 	return r
 }
 
-func (m *model) circleOf(r state.Term) *circle {
+func (m *model) circleOf(r numbered.Term) *circle {
 	if m.units[r].circle == 0 {
 		m.circles = append(m.circles, circle{})
 		m.join(r, uint16(len(m.circles)))
@@ -176,13 +176,13 @@ func (m *model) circleOf(r state.Term) *circle {
 	return &m.circles[m.units[r].circle-1]
 }
 
-func (m *model) join(r state.Term, circle uint16) {
+func (m *model) join(r numbered.Term, circle uint16) {
 	c := &m.circles[circle-1]
 	m.units[r].circle, m.units[r].seat, c.members = circle, uint8(len(c.members)), append(c.members, r)
 }
 
 // merge makes the circles of two resources one, if there is room.
-func (m *model) merge(a, b state.Term) {
+func (m *model) merge(a, b numbered.Term) {
 	if len(m.circleOf(a).members) < len(m.circleOf(b).members) {
 		a, b = b, a
 	}
@@ -196,7 +196,7 @@ func (m *model) merge(a, b state.Term) {
 
 // acquaint takes note that resources of two circles have stood in for each other. One that has been driven
 // to another fire must not make the two fires' circles one, so it changes circles by itself.
-func (m *model) acquaint(a, b state.Term) {
+func (m *model) acquaint(a, b numbered.Term) {
 	if min(len(m.circleOf(a).members), len(m.circleOf(b).members)) <= looseMax {
 		m.merge(a, b)
 		return

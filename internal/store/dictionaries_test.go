@@ -16,7 +16,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/long"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -80,7 +80,7 @@ func TestSegmentsThatAreNumberedAheadAreStoredSo(t *testing.T) {
 			h.Append(h.Number(bayou.Block{First: whole.First, Entries: whole.Entries[:1]}))
 		}
 		ready := h.Number(b)
-		if kept := ready.Numbered == b.Numbered && ready.Glossary == b.Glossary; kept == split(i) {
+		if kept := ready.Numbered == b.Numbered && ready.Dictionary == b.Dictionary; kept == split(i) {
 			t.Fatalf("segment %d keeps its numbers: %t", i, kept)
 		}
 		h.Append(ready)
@@ -113,7 +113,7 @@ func TestALaptopKeepsItsServersNumbers(t *testing.T) {
 		m := must(decoder.Decode(encoder.Encode(wire.Commits{Block: must(sent, err)})))
 		laptop.Append(laptop.Number(m.(wire.Commits).Block))
 		wire.Release(m)
-		if kept, _, _ := laptop.ReadPacked(b.First); sent.Glossary == nil || !bytes.Equal(kept.Packed, sent.Packed) {
+		if kept, _, _ := laptop.ReadPacked(b.First); sent.Dictionary == nil || !bytes.Equal(kept.Packed, sent.Packed) {
 			t.Fatalf("segment %d is not kept as the server has numbered it", i)
 		}
 	}
@@ -136,14 +136,14 @@ func TestNeedlessDefinitionsDoNotFillTheDisk(t *testing.T) {
 	segments, kv := bookedSegments(20), new(storetest.Memory)
 	h, rng := must(store.OpenHistory(kv, 0)), rand.New(rand.NewPCG(3, 4))
 	for _, b := range segments {
-		var thief state.Numberer
-		b.Numbered = new(state.Numbered)
+		var thief numbered.Numberer
+		b.Numbered = new(numbered.Commits)
 		thief.Number(b.Numbered, 9000, func(int) (schema.Position, string, string) {
 			return schema.Position{}, fmt.Sprintf("%x%x%x:1", rng.Uint64(), rng.Uint64(), rng.Uint64()), ""
 		})
 		thief.Number(b.Numbered, len(b.Entries), b.Entry)
 		b.Packed, _ = wire.PackNumbered(b)
-		b.Glossary = b.Numbered.Glossary()
+		b.Dictionary = b.Numbered.Dictionary()
 		h.Append(b)
 	}
 	flush(h)
@@ -151,13 +151,13 @@ func TestNeedlessDefinitionsDoNotFillTheDisk(t *testing.T) {
 	for _, p := range allPairs(kv) {
 		stored += len(p.Value)
 	}
-	if stored > state.GlossaryBytesMax {
+	if stored > numbered.DictionaryBytesMax {
 		t.Errorf("a thousand commits take %d bytes", stored)
 	}
 	checkSegments(t, must(store.OpenHistory(kv, 0)), segments)
 }
 
-func TestAnyMissingPieceOfAGlossaryIsDamage(t *testing.T) {
+func TestAnyMissingPieceOfADictionaryIsDamage(t *testing.T) {
 	segments := bookedSegments(3)
 	for lost := range segments {
 		kv := new(storetest.Memory)
@@ -189,12 +189,12 @@ func TestAnArchiveDropsOnlyTheEditionsThatAreOutOfUse(t *testing.T) {
 	check(must(store.OpenHistory(kv, 0)).Bases().Adopt())
 	checkSegments(t, must(store.OpenHistory(kv, 0)), open)
 	if pieces := must(kv.Scan("l", "m", 99)); len(pieces) != 1 {
-		t.Errorf("%d pieces of glossaries are left", len(pieces))
+		t.Errorf("%d pieces of dictionaries are left", len(pieces))
 	}
 }
 
 // Long flushes are written as tables, and short ones to the write-ahead log. Each start begins an edition.
-func TestSegmentsKeepTheirGlossaryThroughAPowerCutAtEverySync(t *testing.T) {
+func TestSegmentsKeepTheirDictionaryThroughAPowerCutAtEverySync(t *testing.T) {
 	t.Parallel()
 	type crash struct {
 		files *vfs.MemFS

@@ -9,12 +9,12 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/schema/numbered"
 	"emberline/internal/wire"
 )
 
-// A segment is stored as it came, which mostly is as numbers that refer to a glossary. So the History also stores each
-// edition of a glossary, in the pieces by which it has grown. It names the edition by the first commit that used it.
+// A segment is stored as it came, which mostly is as numbers that refer to a dictionary. So the History also stores each
+// edition of a dictionary, in the pieces by which it has grown. It names the edition by the first commit that used it.
 // A stored segment that has one begins with a zero, which no packed form does, and that name.
 
 const (
@@ -23,24 +23,24 @@ const (
 	// editionsMax are kept in memory.
 	editionsMax = 4
 	// A neighbour's definitions are stored for as long as they take no more than so many bytes for each commit,
-	// beyond one whole glossary. No seal covers them, so otherwise a thief could fill the disk.
+	// beyond one whole dictionary. No seal covers them, so otherwise a thief could fill the disk.
 	definitionBytesEach = 4
 )
 
-// An edition is a glossary as far as the History has it.
+// An edition is a dictionary as far as the History has it.
 type edition struct {
 	name bayou.CSN
-	*state.Glossary
+	*numbered.Dictionary
 	through bayou.CSN // if it was read from the disk, the last commit that was there
 }
 
-// glossaries keeps a History's editions.
-type glossaries struct {
+// dictionaries keeps a History's editions.
+type dictionaries struct {
 	numbering sync.Mutex // guards the numberer, which NumberAhead uses without the History's lock
-	numberer  state.Numberer
-	own       atomic.Pointer[state.Edition]
-	inHand    *state.Numbered // of the last segment that was numbered here and has had its turn
-	spare     sync.Pool       // of those before it
+	numberer  numbered.Numberer
+	own       atomic.Pointer[numbered.Edition]
+	inHand    *numbered.Commits // of the last segment that was numbered here and has had its turn
+	spare     sync.Pool         // of those before it
 
 	inUse   []edition // those that segments may still be added to, the most recent first
 	spent   int       // bytes of neighbours' definitions that commits have yet to pay for
@@ -54,13 +54,13 @@ type glossaries struct {
 func (h *History) Number(b bayou.Block) bayou.Block {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	gs, whole := &h.glossaries, b.Seal.EndsSegment && b.First == h.now.segmented+1 && len(h.open) == 0
-	switch ahead := b.Numbered != nil && b.Lent == nil && b.Glossary.Edition() == gs.own.Load(); {
+	gs, whole := &h.dictionaries, b.Seal.EndsSegment && b.First == h.now.segmented+1 && len(h.open) == 0
+	switch ahead := b.Numbered != nil && b.Lent == nil && b.Dictionary.Edition() == gs.own.Load(); {
 	case !whole && b.Lent == nil && b.Numbered != nil:
-		b.Numbered, b.Glossary, b.Packed = nil, nil, nil
+		b.Numbered, b.Dictionary, b.Packed = nil, nil, nil
 	case ahead:
 		gs.takeInHand(b.Numbered)
-	case whole && b.Glossary == nil:
+	case whole && b.Dictionary == nil:
 		b = gs.number(b)
 	}
 	return b
@@ -72,10 +72,10 @@ func (h *History) NumberAhead(b bayou.Block) bayou.Block {
 	if !b.Seal.EndsSegment || !(bayou.Size{}).Plus(b.Entries...).FillsSegment() {
 		return b
 	}
-	return h.glossaries.numbered(b)
+	return h.dictionaries.numbered(b)
 }
 
-func (gs *glossaries) takeInHand(n *state.Numbered) {
+func (gs *dictionaries) takeInHand(n *numbered.Commits) {
 	if gs.inHand != nil && gs.inHand != n {
 		gs.spare.Put(gs.inHand)
 	}
@@ -83,7 +83,7 @@ func (gs *glossaries) takeInHand(n *state.Numbered) {
 }
 
 // number is numbered for a block whose turn has come.
-func (gs *glossaries) number(b bayou.Block) bayou.Block {
+func (gs *dictionaries) number(b bayou.Block) bayou.Block {
 	b.Numbered = nil
 	b = gs.numbered(b)
 	gs.takeInHand(b.Numbered)
@@ -91,56 +91,56 @@ func (gs *glossaries) number(b bayou.Block) bayou.Block {
 }
 
 // numbered leaves a block as it is if few of its results can be taken apart, as none of an earlier release can.
-func (gs *glossaries) numbered(b bayou.Block) bayou.Block {
-	numbered := b
-	if b.Glossary != nil {
-		b.Glossary, b.Packed = nil, nil
+func (gs *dictionaries) numbered(b bayou.Block) bayou.Block {
+	packed := b
+	if b.Dictionary != nil {
+		b.Dictionary, b.Packed = nil, nil
 	}
 	if schema.IsOld(b.Entries[len(b.Entries)/2].Result) {
 		return b
 	}
-	n, ok := gs.spare.Get().(*state.Numbered)
+	n, ok := gs.spare.Get().(*numbered.Commits)
 	if !ok {
-		n = new(state.Numbered)
+		n = new(numbered.Commits)
 	}
 	gs.numbering.Lock()
 	gs.numberer.Number(n, len(b.Entries), b.Entry)
-	gs.own.Store(n.Glossary().Edition())
+	gs.own.Store(n.Dictionary().Edition())
 	gs.numbering.Unlock()
-	numbered.Numbered, numbered.Glossary = n, n.Glossary()
-	if numbered.Packed, ok = wire.PackNumbered(numbered); !ok {
+	packed.Numbered, packed.Dictionary = n, n.Dictionary()
+	if packed.Packed, ok = wire.PackNumbered(packed); !ok {
 		return b
 	}
-	return numbered
+	return packed
 }
 
 // admit returns a whole segment as it is to be stored, and the name of its edition if it has one.
-func (gs *glossaries) admit(b bayou.Block) (bayou.Block, bayou.CSN) {
+func (gs *dictionaries) admit(b bayou.Block) (bayou.Block, bayou.CSN) {
 	gs.spent = max(gs.spent-definitionBytesEach*len(b.Entries), 0)
 	gs.inUse = slices.DeleteFunc(gs.inUse, func(e edition) bool { return e.name+editionSpan <= b.Last() })
-	if more := len(b.Glossary.Definitions()) - len(gs.find(b).Definitions()); b.Glossary == nil {
+	if more := len(b.Dictionary.Definitions()) - len(gs.find(b).Definitions()); b.Dictionary == nil {
 		b = gs.number(b)
-	} else if b.Glossary.Edition() != gs.own.Load() && more > 0 {
-		if gs.spent+more > state.GlossaryBytesMax {
+	} else if b.Dictionary.Edition() != gs.own.Load() && more > 0 {
+		if gs.spent+more > numbered.DictionaryBytesMax {
 			b = gs.number(b)
 		} else {
 			gs.spent += more
 		}
 	}
-	if b.Glossary == nil {
+	if b.Dictionary == nil {
 		return b, 0
 	}
 	e := gs.find(b)
-	if had, all := len(e.Definitions()), b.Glossary.Definitions(); len(all) > had {
-		gs.pieces, e.Glossary = append(gs.pieces, put(key(glossaryPrefix, uint64(e.name), uint64(had)), wire.PackRows(all[had:]))), b.Glossary
+	if had, all := len(e.Definitions()), b.Dictionary.Definitions(); len(all) > had {
+		gs.pieces, e.Dictionary = append(gs.pieces, put(key(dictionaryPrefix, uint64(e.name), uint64(had)), wire.PackRows(all[had:]))), b.Dictionary
 	}
 	gs.inUse = withFirst(gs.inUse, e)
 	return b, e.name
 }
 
-// find returns the edition of a segment's glossary, or a new and empty one.
-func (gs *glossaries) find(b bayou.Block) edition {
-	if i := slices.IndexFunc(gs.inUse, func(e edition) bool { return e.Edition() == b.Glossary.Edition() }); i >= 0 {
+// find returns the edition of a segment's dictionary, or a new and empty one.
+func (gs *dictionaries) find(b bayou.Block) edition {
+	if i := slices.IndexFunc(gs.inUse, func(e edition) bool { return e.Edition() == b.Dictionary.Edition() }); i >= 0 {
 		return gs.inUse[i]
 	}
 	return edition{name: b.First}
@@ -151,9 +151,9 @@ func withFirst(editions []edition, e edition) []edition {
 	return slices.Insert(editions[:min(len(editions), editionsMax-1)], 0, e)
 }
 
-func named(editions []edition, name bayou.CSN) *state.Glossary {
+func named(editions []edition, name bayou.CSN) *numbered.Dictionary {
 	if i := slices.IndexFunc(editions, func(e edition) bool { return e.name == name }); i >= 0 {
-		return editions[i].Glossary
+		return editions[i].Dictionary
 	}
 	return nil
 }
@@ -165,17 +165,17 @@ func editionMark(name bayou.CSN) []byte {
 	return appendNumbers([]byte{0}, uint64(name))
 }
 
-// withGlossary takes a stored block, and gives it the glossary that it names, if any.
-func (h *History) withGlossary(r record) (_ bayou.Block, err error) {
+// withDictionary takes a stored block, and gives it the dictionary that it names, if any.
+func (h *History) withDictionary(r record) (_ bayou.Block, err error) {
 	const markBytes = 9
 	if len(r.packed) < markBytes || r.packed[0] != 0 {
 		return bayou.Block{Packed: r.packed}, nil
 	}
-	gs, name := &h.glossaries, bayou.CSN(binary.BigEndian.Uint64(r.packed[1:]))
+	gs, name := &h.dictionaries, bayou.CSN(binary.BigEndian.Uint64(r.packed[1:]))
 	h.mu.Lock()
-	b, durable := bayou.Block{Packed: r.packed[markBytes:], Glossary: named(gs.inUse, name)}, h.durable.segmented
+	b, durable := bayou.Block{Packed: r.packed[markBytes:], Dictionary: named(gs.inUse, name)}, h.durable.segmented
 	h.mu.Unlock()
-	if b.Glossary != nil {
+	if b.Dictionary != nil {
 		return b, nil
 	}
 	gs.loading.Lock()
@@ -184,33 +184,33 @@ func (h *History) withGlossary(r record) (_ bayou.Block, err error) {
 	e := edition{name: name, through: durable}
 	if i >= 0 {
 		e = gs.loaded[i]
-	} else if e.Glossary, err = loadGlossary(h.kv, name); err != nil {
+	} else if e.Dictionary, err = loadDictionary(h.kv, name); err != nil {
 		return b, err
 	}
-	gs.loaded, b.Glossary = withFirst(gs.loaded, e), e.Glossary
+	gs.loaded, b.Dictionary = withFirst(gs.loaded, e), e.Dictionary
 	return b, nil
 }
 
-func loadGlossary(kv KV, name bayou.CSN) (g *state.Glossary, err error) {
-	for p, err := range scan(kv, key(glossaryPrefix, uint64(name)), key(glossaryPrefix, uint64(name), math.MaxUint64)) {
+func loadDictionary(kv KV, name bayou.CSN) (g *numbered.Dictionary, err error) {
+	for p, err := range scan(kv, key(dictionaryPrefix, uint64(name)), key(dictionaryPrefix, uint64(name), math.MaxUint64)) {
 		if err != nil {
 			return nil, err
 		}
 		definitions, err := wire.UnpackRows(p.Value)
-		if err == nil && p.Key == key(glossaryPrefix, uint64(name), uint64(len(g.Definitions()))) {
+		if err == nil && p.Key == key(dictionaryPrefix, uint64(name), uint64(len(g.Definitions()))) {
 			if g, err = g.Extend(definitions); err == nil {
 				continue
 			}
 		}
-		return nil, corruptf("the glossary from commit %d can't be read", name)
+		return nil, corruptf("the dictionary from commit %d can't be read", name)
 	}
 	if g == nil {
-		return nil, corruptf("the glossary from commit %d is missing", name)
+		return nil, corruptf("the dictionary from commit %d is missing", name)
 	}
 	return g, nil
 }
 
 // dropEditions deletes those that no segment after a commit can refer to.
 func dropEditions(upTo bayou.CSN) Edit {
-	return Edit{Key: key(glossaryPrefix), End: key(glossaryPrefix, uint64(upTo-min(upTo, editionSpan)))}
+	return Edit{Key: key(dictionaryPrefix), End: key(dictionaryPrefix, uint64(upTo-min(upTo, editionSpan)))}
 }

@@ -1,4 +1,4 @@
-package state
+package numbered
 
 import (
 	"encoding/binary"
@@ -33,80 +33,80 @@ const counterMax = 1e11 - 1
 var errNumbered = errors.New("state: malformed rows of numbers")
 
 // Texts returns what has not been numbered. The caller must not change it.
-func (n *Numbered) Texts() []byte { return n.texts }
+func (n *Commits) Texts() []byte { return n.texts }
 
 // RepeatsClient reports whether the rows have shown that an earlier commit's id has the same CLIENT.
-func (n *Numbered) RepeatsClient(i int) bool { return n.commits[i].repeatsClient }
+func (n *Commits) RepeatsClient(i int) bool { return n.commits[i].repeatsClient }
 
-func (n *Numbered) forgetLast() {
-	n.seqs, n.counters = mem.Resize(n.seqs, len(n.glossary.terms[streamTerm])), mem.Resize(n.counters, len(n.glossary.terms[clientTerm]))
+func (n *Commits) forgetLast() {
+	n.seqs, n.counters = mem.Resize(n.seqs, len(n.dictionary.terms[StreamTerm])), mem.Resize(n.counters, len(n.dictionary.terms[ClientTerm]))
 	clear(n.seqs)
 	clear(n.counters)
 }
 
 // AppendRows appends the rows of the commits. It reports false if they leave a gap in a stream, as no log does.
-func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
+func (n *Commits) AppendRows(b []byte) (_ []byte, ok bool) {
 	n.forgetLast()
 	var at uint32
 	var start schema.Minute
 	put := func(v uint64) { b = binary.AppendUvarint(b, v) }
 	for i := range n.commits {
 		c := &n.commits[i]
-		if c.at != at && !c.has(formWhole) {
-			at, b = c.at, binary.AppendVarint(append(b, 0), int64(int32(c.at-at)))
+		if c.At != at && !c.Has(FormWhole) {
+			at, b = c.At, binary.AppendVarint(append(b, 0), int64(int32(c.At-at)))
 		}
 		put(1 + uint64(c.shapeTerm))
-		put(uint64(c.stream))
-		if last := n.seqs[c.stream]; last == 0 {
-			put(c.seq)
-		} else if c.seq != last+1 {
+		put(uint64(c.Stream))
+		if last := n.seqs[c.Stream]; last == 0 {
+			put(c.Seq)
+		} else if c.Seq != last+1 {
 			return b, false
 		}
-		if n.seqs[c.stream] = c.seq; c.has(formCounted) {
-			put(uint64(c.client))
-			c.repeatsClient = n.counters[c.client] != 0
-			b, n.counters[c.client] = binary.AppendVarint(b, int64(c.counter-n.counters[c.client])), c.counter
+		if n.seqs[c.Stream] = c.Seq; c.Has(FormCounted) {
+			put(uint64(c.Client))
+			c.repeatsClient = n.counters[c.Client] != 0
+			b, n.counters[c.Client] = binary.AppendVarint(b, int64(c.Counter-n.counters[c.Client])), c.Counter
 		} else {
 			put(uint64(c.booking - c.id))
 		}
-		if !c.has(formWhole) {
-			put(uint64(c.author))
+		if !c.Has(FormWhole) {
+			put(uint64(c.Author))
 		}
-		if c.flags&schema.ResultGiven != 0 {
-			put(uint64(c.given))
+		if c.Flags&schema.ResultGiven != 0 {
+			put(uint64(c.Given))
 		}
 		switch {
-		case c.has(formPut):
-			put(uint64(c.target))
-		case c.has(formCountedTarget):
-			if c.target == c.client {
+		case c.Has(FormPut):
+			put(uint64(c.Target))
+		case c.Has(FormCountedTarget):
+			if c.Target == c.Client {
 				put(0)
 			} else {
-				put(1 + uint64(c.target))
+				put(1 + uint64(c.Target))
 			}
-			b = binary.AppendVarint(b, int64(c.targetCounter-n.counters[c.target]))
-		case c.has(formTarget):
+			b = binary.AppendVarint(b, int64(c.TargetCounter-n.counters[c.Target]))
+		case c.Has(FormTarget):
 			put(uint64(c.tail - c.booking))
 		}
-		for _, s := range n.slotsOf(c) {
-			put(uint64(s.resource))
+		for _, s := range n.SlotsOf(c) {
+			put(uint64(s.Resource))
 			start, b = s.Start, binary.AppendVarint(b, int64(int32(s.Start-start)))
-			if put(uint64(s.End-s.Start)<<2 | uint64(min(s.choice, choiceFollows))); s.choice >= choiceFollows {
-				put(uint64(s.choice))
+			if put(uint64(s.End-s.Start)<<2 | uint64(min(s.Choice, choiceFollows))); s.Choice >= choiceFollows {
+				put(uint64(s.Choice))
 			}
 		}
-		if !c.has(formPut | formWhole) {
-			put(uint64(c.crew))
-			put(uint64(c.incident))
+		if !c.Has(FormPut | FormWhole) {
+			put(uint64(c.Crew))
+			put(uint64(c.Incident))
 		}
-		for _, l := range n.linesOf(c) {
-			put(schema.LineNumber(n.glossary.stream(c.stream), l.ID))
+		for _, l := range n.LinesOf(c) {
+			put(schema.LineNumber(n.dictionary.Stream(c.Stream), l.ID))
 			put(l.Epoch)
 		}
-		if c.has(formTail) {
+		if c.Has(FormTail) {
 			put(uint64(c.rest - c.tail))
 		}
-		if c.has(formRest) {
+		if c.Has(FormRest) {
 			put(uint64(c.end - c.rest))
 		}
 	}
@@ -158,7 +158,7 @@ func (in *numberReader) difference() uint64 {
 func (in *numberReader) failed() bool { return in.over>>63 != 0 || in.at > len(in.numbers) }
 
 // ReadRows is the inverse of AppendRows. It keeps the texts, and accepts nothing that spells out to another meaning than its numbers have.
-func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
+func (n *Commits) ReadRows(g *Dictionary, count int, rows, texts []byte) error {
 	n.reset(g)
 	n.forgetLast()
 	n.commits, n.texts = mem.Resize(n.commits, count), texts
@@ -166,7 +166,7 @@ func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
 	if n.numbers, ok = readVarints(n.numbers, rows); !ok {
 		return errNumbered
 	}
-	r := rowsReader{Numbered: n, in: numberReader{numbers: n.numbers}}
+	r := rowsReader{Commits: n, in: numberReader{numbers: n.numbers}}
 	for kind, terms := range &g.terms {
 		r.limits[kind] = uint64(len(terms))
 	}
@@ -182,9 +182,9 @@ func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
 }
 
 type rowsReader struct {
-	*Numbered
+	*Commits
 	in       numberReader
-	limits   [termKinds]uint64
+	limits   [TermKinds]uint64
 	at, used uint32 // the last time, and how much of the texts has been handed out
 	start    schema.Minute
 }
@@ -195,95 +195,95 @@ func (r *rowsReader) skipText() uint32 {
 	return r.used
 }
 
-func (r *rowsReader) skipSpelling(c *numberedCommit) bool {
+func (r *rowsReader) skipSpelling(c *Commit) bool {
 	from := r.used
 	to := r.skipText()
 	return !r.in.failed() && c.maySpell(r.text(from, to))
 }
 
 // maySpell takes the text of any id if the result is whole, and otherwise only that of one without a counter.
-func (s *shape) maySpell(text string) bool {
-	return isSpelling(text) || s.has(formWhole) && strings.HasPrefix(text, otherMark)
+func (s *Shape) maySpell(text string) bool {
+	return schema.IsPackedID(text) || s.Has(FormWhole) && strings.HasPrefix(text, schema.PackedText)
 }
 
-func (r *rowsReader) term(kind termKind) term { return term(r.in.checked(r.in.next(), r.limits[kind])) }
+func (r *rowsReader) term(kind TermKind) Term { return Term(r.in.checked(r.in.next(), r.limits[kind])) }
 
-func (r *rowsReader) commit(c *numberedCommit) bool {
-	in, g := &r.in, r.glossary
+func (r *rowsReader) commit(c *Commit) bool {
+	in, g := &r.in, r.dictionary
 	first := in.next()
 	if first == 0 {
 		r.at += uint32(in.difference())
 		first = in.next()
 	}
-	*c = numberedCommit{}
-	if c.shapeTerm, c.stream = term(in.checked(first-1, uint64(len(g.shapes)))), r.term(streamTerm); in.failed() {
+	*c = Commit{}
+	if c.shapeTerm, c.Stream = Term(in.checked(first-1, uint64(len(g.shapes)))), r.term(StreamTerm); in.failed() {
 		return false
 	}
-	c.shape = g.shapes[c.shapeTerm]
-	c.at, c.firstSlot, c.firstLine, c.id = r.at, uint32(len(r.slots)), uint32(len(r.lines)), r.used
-	if c.seq = r.seqs[c.stream] + 1; c.seq == 1 {
-		c.seq = in.next()
+	c.Shape = g.shapes[c.shapeTerm]
+	c.At, c.FirstSlot, c.firstLine, c.id = r.at, uint32(len(r.slots)), uint32(len(r.lines)), r.used
+	if c.Seq = r.seqs[c.Stream] + 1; c.Seq == 1 {
+		c.Seq = in.next()
 	}
-	if r.seqs[c.stream] = c.seq; c.has(formCounted) {
-		if c.client = r.term(clientTerm); in.failed() {
+	if r.seqs[c.Stream] = c.Seq; c.Has(FormCounted) {
+		if c.Client = r.term(ClientTerm); in.failed() {
 			return false
 		}
-		c.counter = in.checked(r.counters[c.client]+in.difference(), counterMax+1)
-		c.repeatsClient, r.counters[c.client] = r.counters[c.client] != 0, c.counter
+		c.Counter = in.checked(r.counters[c.Client]+in.difference(), counterMax+1)
+		c.repeatsClient, r.counters[c.Client] = r.counters[c.Client] != 0, c.Counter
 	} else if !r.skipSpelling(c) {
 		return false
 	}
-	if c.booking = r.used; !c.has(formWhole) {
-		c.author = r.term(authorTerm)
+	if c.booking = r.used; !c.Has(FormWhole) {
+		c.Author = r.term(AuthorTerm)
 	}
-	if c.flags&schema.ResultGiven != 0 {
-		c.given = r.term(givenTerm)
+	if c.Flags&schema.ResultGiven != 0 {
+		c.Given = r.term(GivenTerm)
 	}
-	if c.has(formPut) {
-		c.target = r.term(resourceTerm)
-	} else if !c.has(formWhole) && !r.row(c) {
+	if c.Has(FormPut) {
+		c.Target = r.term(ResourceTerm)
+	} else if !c.Has(FormWhole) && !r.row(c) {
 		return false
 	}
 	for range c.lines {
-		r.lines = append(r.lines, schema.Line{ID: schema.LineID(g.stream(c.stream), in.next()), Epoch: in.next()})
+		r.lines = append(r.lines, schema.Line{ID: schema.LineID(g.Stream(c.Stream), in.next()), Epoch: in.next()})
 	}
-	if c.tail = r.used; c.has(formTail) {
+	if c.tail = r.used; c.Has(FormTail) {
 		r.skipText()
 	}
-	if c.rest = r.used; c.has(formRest) {
+	if c.rest = r.used; c.Has(FormRest) {
 		r.skipText()
 	}
 	c.end = r.used
-	return !in.failed() && (c.end-c.id <= partedTextsMax || c.has(formWhole))
+	return !in.failed() && (c.end-c.id <= partedTextsMax || c.Has(FormWhole))
 }
 
-func (r *rowsReader) row(c *numberedCommit) bool {
+func (r *rowsReader) row(c *Commit) bool {
 	in := &r.in
-	if c.has(formCountedTarget) {
-		if c.target = term(in.below(len(r.counters)+1)) - 1; c.target == math.MaxUint16 {
-			c.target = c.client
+	if c.Has(FormCountedTarget) {
+		if c.Target = Term(in.below(len(r.counters)+1)) - 1; c.Target == math.MaxUint16 {
+			c.Target = c.Client
 		}
-		if int(c.target) >= len(r.counters) {
+		if int(c.Target) >= len(r.counters) {
 			return false
 		}
-		c.targetCounter = in.checked(r.counters[c.target]+in.difference(), counterMax+1)
-	} else if c.has(formTarget) && (!r.skipSpelling(c) || r.text(c.booking, r.used) == otherMark) {
+		c.TargetCounter = in.checked(r.counters[c.Target]+in.difference(), counterMax+1)
+	} else if c.Has(FormTarget) && (!r.skipSpelling(c) || r.text(c.booking, r.used) == schema.PackedText) {
 		return false
 	}
-	r.slots = slices.Grow(r.slots, int(c.slots))[:len(r.slots)+int(c.slots)]
-	slots := r.slots[c.firstSlot:]
+	r.slots = slices.Grow(r.slots, int(c.Slots))[:len(r.slots)+int(c.Slots)]
+	slots := r.slots[c.FirstSlot:]
 	for i := range slots {
 		s := &slots[i]
-		s.resource = r.term(resourceTerm)
+		s.Resource = r.term(ResourceTerm)
 		r.start += schema.Minute(in.difference())
 		length := in.next()
-		if s.choice = uint8(length & 3); s.choice == choiceFollows {
-			s.choice = uint8(in.below(schema.ChoiceMax + 1))
+		if s.Choice = uint8(length & 3); s.Choice == choiceFollows {
+			s.Choice = uint8(in.below(schema.ChoiceMax + 1))
 		}
 		in.checked(length>>2-1, math.MaxUint32)
 		s.Window = schema.Window{Start: r.start, End: schema.Minute(in.checked(uint64(r.start)+length>>2, uint64(schema.MinuteMax)+1))}
 	}
-	c.crew = r.term(crewTerm)
-	c.incident = r.term(incidentTerm)
+	c.Crew = r.term(CrewTerm)
+	c.Incident = r.term(IncidentTerm)
 	return true
 }
