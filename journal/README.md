@@ -223,6 +223,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [manual-and-specification](manual-and-specification.md): where a rule goes, and where its exceptions go.
+- [the-users-manual](the-users-manual.md): steps first, one glossary, and what clicking every step showed.
 - [the-operators-manual](the-operators-manual.md): checklists and emergencies that each stand alone, and what typing them showed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
