@@ -12,6 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/replica/census"
 	"emberline/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func limitLone(list []client.Replica, limit int) []client.Replica {
 	return slices.DeleteFunc(list, func(r client.Replica) bool { return r.Lone && !kept[r.Name] })
 }
 
-func isSilent(r *client.Replica) bool { return r.SilentS > replica.LoneSilentAfter.Seconds() }
+func isSilent(r *client.Replica) bool { return r.SilentS > census.LoneSilentAfter.Seconds() }
 
 func (o *operator) replicas() []client.Replica {
 	fleet, level, now := o.node.Replicas(), o.node.Status().Level, time.Now()
@@ -113,7 +114,7 @@ func problemsOf(r replica.FleetEntry, level release.Level, now time.Time) (probl
 	isVoter := r.Role == wire.Voter
 	add(r.Troubles>>len(troubleWords) != 0, "alarm", "it has an alarm that this release doesn't know")
 	add(r.Level < level, "too_old", "its release is too old for the rules level")
-	add(r.Tentative > 0 && (r.Waited > waitedMax || r.Lone() && r.Ago > replica.LoneSilentAfter), "writes_waiting", "writes wait there for their commit")
+	add(r.Tentative > 0 && (r.Waited > waitedMax || r.Lone() && r.Ago > census.LoneSilentAfter), "writes_waiting", "writes wait there for their commit")
 	add(isVoter && r.Ago > voterSilentMax || !r.Lone() && silentMax < r.Ago && r.Ago < awayMax, "silent", "it has long been silent")
 	add(isVoter && !strings.HasPrefix(r.Release, "0.3.") && now.Sub(time.Unix(r.BackedUp, 0)) > backupAgeMax, "no_backup", "it has not been backed up in two days")
 	return problems

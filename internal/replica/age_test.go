@@ -43,7 +43,7 @@ func TestAgeOutlastsRestartsAndSuspends(t *testing.T) {
 	expect("in reach of the primary", 0, 0)
 	g.now += night
 	g.restart()
-	expect("after a power cut", night, touchNotedEvery)
+	expect("after a power cut", night, time.Minute)
 }
 
 func TestAgeIncludesTheSilenceBeforeALinkWasGivenUp(t *testing.T) {
@@ -72,7 +72,7 @@ func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
 	g.pass(time.Second, nil)
 	g.step(SpaceLeft(flush.Full))
 	before := g.Tail.SyncPoint()
-	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.Peer.Status()) }); g.Tail.SyncPoint() != before {
+	if g.pass(3*time.Minute, func() { g.say(l, *l.Peer.Status()) }); g.Tail.SyncPoint() != before {
 		t.Error("it goes on writing")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/release"
+	"emberline/internal/replica/local"
 	"emberline/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func TestASiteReportsOnlyChanges(t *testing.T) {
 	}
 	g.drop(laptop)
 	laptop = nil
-	if r := reportsWithin(2 * reportEvery); len(r) != 1 || r[0].Linked {
+	if r := reportsWithin(2 * local.ReportEvery); len(r) != 1 || r[0].Linked {
 		t.Errorf("of its end: %+v", r)
 	}
 }
@@ -48,7 +49,7 @@ func TestALinkedLaptopIsHeardWheneverItsServerIs(t *testing.T) {
 		t.Helper()
 		list := ByName(g.report().Replicas())
 		got := list[slices.IndexFunc(list, func(e FleetEntry) bool { return e.Name == report.Name })]
-		if (got.Ago-want).Abs() > reportEvery+time.Second || got.Tentative != report.Tentative {
+		if (got.Ago-want).Abs() > local.ReportEvery+time.Second || got.Tentative != report.Tentative {
 			t.Errorf("got %+v, want silent for %v", got, want)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/replica/clock"
 	"emberline/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (s *skewed) expectWait(id string) {
 	before := s.db.head()
 	s.submit(new(Session), Submission{ID: id, Body: cancelBody})
 	s.pass(500*time.Millisecond, nil)
-	if why := (Reporter{s.Replica}).Status().Stalled; s.db.head() != before || !strings.HasPrefix(why, ClocksDiffer) {
+	if why := (Reporter{s.Replica}).Status().Stalled; s.db.head() != before || !strings.HasPrefix(why, clock.DisputeText) {
 		s.t.Fatalf("it is at commit %d after %d, and says %q", s.db.head(), before, why)
 	}
 }

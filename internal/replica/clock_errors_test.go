@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/replica/clock"
 	"emberline/internal/wire"
 )
 
@@ -110,10 +111,10 @@ func TestTheTimeOutlastsARestartOnlyWithinOneBoot(t *testing.T) {
 		"with a clock that had hung": {"second", -down, 0},
 	} {
 		g := install(t, server)
-		g.cfg.Boot = Boot{"first", time.Minute}
+		g.cfg.Boot = clock.Boot{ID: "first", Ran: time.Minute}
 		s := skew(g, 0)
 		s.meetsVoter()
-		s.slept, s.wrongBy, g.cfg.Boot = down, c.wrongBy, Boot{c.boot, time.Minute + down + c.wrongBy}
+		s.slept, s.wrongBy, g.cfg.Boot = down, c.wrongBy, clock.Boot{ID: c.boot, Ran: time.Minute + down + c.wrongBy}
 		if c.boot == "first" {
 			g.cfg.Boot.Ran = time.Minute + down
 		}
@@ -159,8 +160,16 @@ func TestALaptopTellsHowOftenItsClockWasSet(t *testing.T) {
 		g.wrongBy, g.slept = c.then, c.slept
 		g.pass(5*time.Second, nil)
 		g.restart()
-		if g.median.sets != c.sets {
-			t.Errorf("%s, it counts %d", name, g.median.sets)
+		up = g.greeted(server)
+		g.pass(time.Second, nil)
+		sets := int64(0)
+		for _, told := range only[wire.Clocks](g.sent(up))[0] {
+			if told.Name == setsName {
+				sets = told.Milli
+			}
+		}
+		if sets != c.sets {
+			t.Errorf("%s, it counts %d", name, sets)
 		}
 	}
 }

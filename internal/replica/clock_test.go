@@ -8,6 +8,17 @@ import (
 	"emberline/internal/wire"
 )
 
+// These tests play the peers of a whole replica, and so know package clock only by what it sends and promises.
+const (
+	agreedName      = "=" // among the clocks that are told
+	setsName        = "#"
+	wallLeadMax     = time.Minute
+	clockNotedEvery = 10 * time.Minute
+	drainMax        = 2 * time.Second
+)
+
+func agree(a, b time.Time) bool { return a.Sub(b).Abs() <= time.Minute }
+
 func TestTokensExpireByTheEarlierOfTwoClocks(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	var wrongBy time.Duration

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -52,7 +53,7 @@ func (r *Replica) sayHello(l *Link) {
 	l.lead.agreed = r.db.head()
 	l.comparison.shown = r.db.head()
 	l.Session.Send(r.hello(l))
-	r.median.open(l)
+	r.clock.Open(&l.clock)
 }
 
 func (r *Replica) hello(l *Link) wire.Hello {
@@ -200,5 +201,16 @@ func (r *Replica) followPlan(plan topology.Plan) {
 		if l.dialed != nil && heardOut && l.supersededIn(r.members.roster) && !r.router.Lost() && !inUse {
 			r.hangUp(l)
 		}
+	}
+}
+
+// watchForClones takes a peer's Hello. The answer to one tells a clone what it is, since its user is the one who can act.
+func (r *Replica) watchForClones(l *Link, stream bayou.Stream, toldCloned bool) {
+	name := r.Self.Name
+	if l.cloned = r.clones.Hear(l.Key, stream, r.Now()); l.cloned {
+		name = l.Key.Name
+	}
+	if (l.cloned || toldCloned) && r.clones.Note(name, r.Now()) {
+		r.Log.Warn(r.clones.Alarm(r.Now()))
 	}
 }

@@ -21,7 +21,7 @@ const (
 	calmRate           = floodLag / bayou.CSN(floodEbb/time.Second) // commits a second
 )
 
-// note takes how far the log is known to have come. One leap, as when a link returns, makes no rush.
+// note takes how far the log is known to have come. One jump, as when a link returns, makes no rush.
 func (f *flood) note(now time.Duration, horizon bayou.CSN) {
 	drained := calmRate * bayou.CSN(min(now-f.at, 2*floodEbb)/time.Millisecond) / 1000
 	f.rush += min(horizon-min(f.horizon, horizon), floodLag)

@@ -10,7 +10,7 @@ import (
 func TestOnlyALogThatKeepsGrowingFastMakesARush(t *testing.T) {
 	const tick = 100 * time.Millisecond
 	for name, c := range map[string]struct {
-		leap, rate bayou.CSN
+		jump, rate bayou.CSN
 		heardEvery time.Duration
 		rushes     bool
 	}{
@@ -21,7 +21,7 @@ func TestOnlyALogThatKeepsGrowingFastMakesARush(t *testing.T) {
 	} {
 		var f flood
 		var now time.Duration
-		horizon, ever := c.leap, false
+		horizon, ever := c.jump, false
 		for ; now <= 12*time.Second; now += tick {
 			if now%c.heardEvery == 0 {
 				horizon += c.rate * bayou.CSN(c.heardEvery/tick) / 10

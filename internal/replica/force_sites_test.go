@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/booking"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -49,11 +51,12 @@ func TestAForceWaitsForNoRevokedServerThatWasListedWithoutItsKey(t *testing.T) {
 	n.crash(n.machine("server"))
 	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("server")}})})
 	n.run(time.Minute)
-	delete(n.machine("spare").census.entries, "server") // as if they had never met
-	e := m.census.entries["server"]
-	e.Key = schema.KeyID{} // as release 0.3.0 saved it
-	m.census.entries["server"] = e
-	m.census.save()
+	n.crash(n.machine("spare"))
+	n.start(n.machine("spare")) // so it can't report the key, since only a voter saves its census
+	var entries map[string]map[string]json.RawMessage
+	m.must(notes.Load(m.Tail, notes.Census, &entries))
+	delete(entries["server"], "Key") // as release 0.3.0 saved it
+	notes.Save(m.Tail, notes.Census, entries)
 	n.restoreInPlace(m)
 	m.must(n.force(m, ""))
 }

@@ -45,9 +45,9 @@ func (r Reporter) alarms() []alarm {
 		{wire.TwoLogs, cmp.Or(r.Disputed(), r.surplusAlarm(), contradicted, db.alarm)},
 		{wire.Damage, cmp.Or(r.voter.damageAlarm(), r.voter.rosterAlarm())},
 		{wire.DiskHangs, hangs},
-		{wire.Cloned, r.clones.alarm(r.Now())},
+		{wire.Cloned, r.clones.Alarm(r.Now())},
 		{wire.Stopped, stopped},
-		{wire.WrongClock, r.moment.alarm()},
+		{wire.WrongClock, r.clock.Alarm()},
 	}
 }
 

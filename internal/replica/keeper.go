@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/census"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
@@ -31,7 +32,7 @@ import (
 type keeper struct {
 	*reliance
 	members *membership
-	census  *census
+	census  *census.Census
 
 	book    keeperBook
 	savedAt store.SyncPoint // of the tail, once that has the book
@@ -80,7 +81,7 @@ func (k *keeper) load() error {
 	if err := notes.Load(k.Tail, notes.Keeper, &k.book); err != nil {
 		return err
 	}
-	if k.isServer() && k.Wall().Sub(time.Unix(k.touch.at, 0)).Abs() >= cutOffAfter && !k.book.Unsure {
+	if k.isServer() && k.Wall().Sub(k.touch.At()).Abs() >= cutOffAfter && !k.book.Unsure {
 		k.book.Unsure = true
 		notes.Save(k.Tail, notes.Keeper, k.book)
 	}
@@ -292,7 +293,7 @@ func (k *keeper) nameServer(r *booking.Request) {
 	var servers []schema.Keeper
 	for _, m := range k.members.dir.All() {
 		if m.Role == wire.Camp && m.Site == r.Hold.Site {
-			servers = append(servers, schema.Keeper{Name: m.Name, Key: k.keyOf(m.Name, credentialIn(k.census.entries[m.Name].Report))})
+			servers = append(servers, schema.Keeper{Name: m.Name, Key: k.keyOf(m.Name, k.told(m.Name).Credential())})
 		}
 	}
 	revoked := func(s schema.Keeper) bool { return k.db.revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
@@ -324,4 +325,10 @@ func (k *keeper) keyOf(name string, told schema.Credential) (key schema.Credenti
 		}
 	}
 	return cmp.Or(told, key)
+}
+
+// told returns what the census has of a replica, or zero.
+func (k *keeper) told(name string) wire.Report {
+	r, _ := k.census.Of(name)
+	return r
 }

@@ -16,9 +16,9 @@ import (
 
 // liveLaptops returns them by name. It leaves out any whose key is not known, since no revocation would end the wait for it.
 func (s *steward) liveLaptops() (laptops wire.Census) {
-	for _, e := range s.census.entries {
-		if s.isLiveLaptop(e.Report) {
-			laptops = append(laptops, e.asOf(s.Wall()))
+	for m := range s.census.All {
+		if s.isLiveLaptop(m) {
+			laptops = append(laptops, m)
 		}
 	}
 	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
@@ -27,20 +27,20 @@ func (s *steward) liveLaptops() (laptops wire.Census) {
 
 func (s *steward) laptopsOf(site string) wire.Census {
 	laptops := s.liveLaptops()
-	if e := s.census.lone.named(site); e != nil && s.isLiveLaptop(e.Report) {
-		laptops = append(laptops, e.asOf(s.Wall()))
+	if m, known := s.census.Lone(site); known && s.isLiveLaptop(m) {
+		laptops = append(laptops, m)
 	}
 	return slices.DeleteFunc(laptops, func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
 }
 
 func (s *steward) isLiveLaptop(m wire.Report) bool {
-	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != schema.KeyID{} && !s.db.log.Tables().ShutsOut(credentialIn(m))
+	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != schema.KeyID{} && !s.db.log.Tables().ShutsOut(m.Credential())
 }
 
 // reportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
 func (s *steward) reportLaptops() {
 	if s.isServer() && s.links.find(func(l *Link) bool { return l.mayBorrow() && l.Key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
-		s.census.take(s.router.Parent())
+		s.census.Take(s.router.Parent())
 	}
 }
 
@@ -48,7 +48,7 @@ func (s *steward) reportLaptops() {
 func (s *steward) shareLaptops() {
 	laptops := sync.OnceValue(s.liveLaptops)
 	for _, l := range s.links.listed {
-		if l.Peer.Greeted() && s.census.isSaved() {
+		if l.Peer.Greeted() && s.census.Saved() {
 			s.nameLaptops(l, laptops)
 		}
 	}
@@ -56,14 +56,14 @@ func (s *steward) shareLaptops() {
 
 // nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
 func (s *steward) nameLaptops(l *Link, laptops func() wire.Census) {
-	if !s.isVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
+	if !s.isVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.News() {
 		return
 	}
 	names := namesFor(l.Peer.Site, laptops())
 	if l.named == nil || !slices.Equal(l.named, names) {
 		l.Session.Send(names)
 	}
-	l.named, l.namedAt = names, s.census.news
+	l.named, l.namedAt = names, s.census.News()
 }
 
 func namesFor(site string, laptops wire.Census) wire.Census {
@@ -92,7 +92,7 @@ func (k *keeper) hearLaptops(names wire.Census) {
 }
 
 func (k *keeper) lendsTo(l *Link) bool {
-	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return credentialIn(m) == l.Key.Credential })
+	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return m.Credential() == l.Key.Credential })
 }
 
 func (k *keeper) isRetired(b schema.Keeper) bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/replica/census"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -20,12 +21,12 @@ type laptopQuestion struct {
 
 func (r *Replica) askForLaptops(up *Link, p wire.Presence) {
 	s := r.steward
-	if !s.isServer() || s.question.answered && s.question.news == r.census.news {
+	if !s.isServer() || s.question.answered && s.question.news == r.census.News() {
 		return
 	}
-	s.question = laptopQuestion{term: p.Term, count: p.Count, news: r.census.news}
-	linked := slices.DeleteFunc(r.census.reports(), func(e wire.Report) bool { return !e.Linked || e.Site != r.Self.Site })
-	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), censusShareMax)], Credentials: p.Credentials}
+	s.question = laptopQuestion{term: p.Term, count: p.Count, news: r.census.News()}
+	linked := slices.DeleteFunc(r.census.Reports(), func(e wire.Report) bool { return !e.Linked || e.Site != r.Self.Site })
+	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), census.ShareMax)], Credentials: p.Credentials}
 	m.Signature = r.Proofs.Sign(m.Statement())
 	up.Session.Send(m)
 }
@@ -66,12 +67,12 @@ func (r *Replica) answerLaptops(l *Link, m *wire.Laptops) *Link {
 		if i < 0 || key == (schema.KeyID{}) {
 			continue
 		}
-		for _, e := range m.List[:min(len(m.List), censusShareMax)] {
-			if old, known := r.census.entries[e.Name]; e.Role == wire.Laptop && e.Site == h.Site && (!known || old.Role == wire.Laptop) {
-				r.census.note(h.Keepers[i].Name, e)
+		for _, e := range m.List[:min(len(m.List), census.ShareMax)] {
+			if old, known := r.census.Of(e.Name); e.Role == wire.Laptop && e.Site == h.Site && (!known || old.Role == wire.Laptop) {
+				r.census.Note(h.Keepers[i].Name, e)
 			}
 		}
-		if !r.census.isSaved() {
+		if !r.census.Saved() {
 			return nil
 		}
 		m.Answer, m.List, m.Credentials = true, namesFor(h.Site, r.steward.liveLaptops()), []byte(r.Proofs.Vouch(m.Stream).Text)

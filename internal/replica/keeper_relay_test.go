@@ -84,12 +84,12 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 		post.call(func() { post.receiveLaptops(post.parentLink(), m) })
 	}
 	for _, m := range []wire.Laptops{renamed(signed(post, false)), signed(mill, false), signed(post, false)} {
-		if _, known := hq.census.entries["invented"]; known {
+		if _, known := hq.census.Of("invented"); known {
 			t.Fatal("the voter has taken a false question")
 		}
 		hq.call(func() { hq.receiveLaptops(hq.links.open[0], m) })
 	}
-	if _, known := hq.census.entries["invented"]; !known || !post.steward.question.answered {
+	if _, known := hq.census.Of("invented"); !known || !post.steward.question.answered {
 		t.Error("the true ones were not taken")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/auth"
@@ -127,7 +128,7 @@ func (h host) Offered() (highest bayou.CSN, by string) {
 // Sites takes a laptop's word for its site only where no server or lone replica is known.
 func (h host) Sites() []commit.Site {
 	sites, served := map[string]commit.Site{}, map[string]bool{}
-	for name := range h.contacts.sites {
+	for name := range h.census.Sites {
 		sites[name] = commit.Site{}
 	}
 	carried, _ := carriedPositions(h.Tail) // it has passed its checksum
@@ -154,7 +155,7 @@ func (h host) Sites() []commit.Site {
 			continue
 		}
 		s, status := sites[l.Peer.Site], l.Peer.Status()
-		spokenFor := served[l.Peer.Site] || h.census.lone.named(l.Peer.Site) != nil
+		spokenFor := served[l.Peer.Site] || h.census.IsLone(l.Peer.Site)
 		speaks := l.Session.Answered() && !l.Posing() && !(l.Peer.IsLaptop() && spokenFor)
 		if s.Heard = s.Heard || speaks; l.mayDeliver() {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
@@ -186,9 +187,9 @@ func (h host) campServers() map[string][]string {
 			offices[m.Site] = true
 		}
 	}
-	for name, e := range h.census.entries {
-		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
-			sites[e.Site] = append(sites[e.Site], name)
+	for e := range h.census.All {
+		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: e.Credential()}) {
+			sites[e.Site] = append(sites[e.Site], e.Name)
 		}
 	}
 	for site, names := range sites {
@@ -201,4 +202,31 @@ func (h host) campServers() map[string][]string {
 func (h host) TakesPart(v commit.Voter) bool {
 	l := h.links.toVoter(v)
 	return l != nil && l.Peer.Greeted() && l.Build.Level >= h.db.level() && !l.Peer.Status().Full && l.Peer.Status().Primary != ""
+}
+
+func (h host) KnowsLone() bool {
+	for range h.census.AllLone {
+		return true
+	}
+	return false
+}
+
+func (h host) LoneSites() []commit.Lone {
+	sites := make([]commit.Lone, 0, h.census.Len())
+	for e := range h.census.AllLone {
+		sites = append(sites, commit.Lone{Name: e.Name})
+	}
+	for _, l := range h.links.open {
+		i, known := slices.BinarySearchFunc(sites, l.Key.Name, func(s commit.Lone, name string) int { return strings.Compare(s.Name, name) })
+		if !known || !l.Peer.Greeted() || !l.Peer.Lone() {
+			continue
+		}
+		s, status := &sites[i], l.Peer.Status()
+		// One that has failed to deliver is not waited for, and so must be given up.
+		s.Heard, s.Ahead = l.Session.Answered(), max(status.Commit, status.Ahead)
+		if l.mayDeliver() {
+			s.Commit, s.Ahead, s.Based = status.Commit, status.Ahead, l.Session.Offered().Commit > h.db.head()
+		}
+	}
+	return sites
 }

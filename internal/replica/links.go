@@ -12,6 +12,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/replica/census"
+	"emberline/internal/replica/clock"
 	"emberline/internal/replica/link"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -64,8 +66,8 @@ type Link struct {
 	wasCurrent bool // this voter had every commit when it told a peer that it has set aside which writes it holds
 	arbitrates bool // the commit group knows it as a link to an arbiter
 
-	census censusLink
-	clock  clockLink
+	census census.Link
+	clock  clock.Link
 	share  topology.Share
 
 	presences presenceCount
@@ -90,7 +92,9 @@ type Link struct {
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
 func NewLink(key auth.Key, dialed *topology.Target) *Link {
-	return &Link{Link: link.Link{Key: key}, Version: release.LinkMax, dialed: dialed}
+	l := &Link{Link: link.Link{Key: key}, Version: release.LinkMax, dialed: dialed}
+	l.clock.Link, l.census.Link = &l.Link, &l.Link
+	return l
 }
 
 // distant reports whether the peer names this replica's site, though one of the two is elsewhere.
@@ -125,6 +129,14 @@ func (list *linkList) remove(l *Link) {
 		*list = slices.Delete(*list, i, i+1)
 	}
 }
+
+// listOf returns some links as one part knows them.
+func listOf[L any](list *linkList, part func(*Link) *L) link.List[L] {
+	return link.List[L]{Len: func() int { return len(*list) }, At: func(i int) *L { return part((*list)[i]) }}
+}
+
+func (l *Link) forClock() *clock.Link   { return &l.clock }
+func (l *Link) forCensus() *census.Link { return &l.census }
 
 // links are a replica's connections. A voter may have thousands to lone replicas, which are in no directory.
 // So its usual steps look only at the listed ones, and its ticks at those and at a few more in turn.
@@ -214,7 +226,7 @@ func (ls *links) remove(l *Link) {
 const plansPerRound, unlistedPerPlanMin = 20, 64
 
 // inTurn returns the links for which a plan is to do what is periodic.
-func (ls *links) inTurn() []*Link {
+func (ls *links) inTurn() linkList {
 	due, n := slices.Clone(ls.listed), len(ls.unlisted)
 	for range min(max(n/plansPerRound+1, unlistedPerPlanMin), n) {
 		ls.turn = (ls.turn + 1) % n

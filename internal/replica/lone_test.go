@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"emberline/internal/commit"
+	"emberline/internal/replica/census"
+	"emberline/internal/replica/local"
 	"emberline/internal/wire"
 )
 
@@ -15,6 +17,14 @@ func truck(n int) wire.Member {
 	return wire.Member{Name: name, Site: name, Role: wire.Laptop}
 }
 
+// What package census keeps to.
+const (
+	loneLinksRound = 5 * time.Second
+	darkAfter      = 10 * time.Second
+	censusEveryFar = 5 * time.Minute
+	loneToldMax    = 512
+)
+
 func (g *rig) loneSites() []commit.Lone { return host{g.voter}.LoneSites() }
 
 func TestALoneReplicaIsNoArbiterAndIsRememberedThroughARestart(t *testing.T) {
@@ -22,7 +32,7 @@ func TestALoneReplicaIsNoArbiterAndIsRememberedThroughARestart(t *testing.T) {
 	on, off := g.hear(truck(1), wire.Status{Hops: 3}), g.hear(truck(2), wire.Status{Hops: 3, Waiting: 7})
 	g.pass(2*loneLinksRound, func() { g.say(on, wire.Status{Hops: 3}); g.say(off, wire.Status{Hops: 3, Waiting: 7}) })
 	g.drop(off)
-	g.pass(LoneSilentAfter+time.Second, func() { g.say(on, wire.Status{Hops: 3}) })
+	g.pass(census.LoneSilentAfter+time.Second, func() { g.say(on, wire.Status{Hops: 3}) })
 	o := g.report().Overview()
 	if got := o.Lone; got.Count != 2 || got.Silent != 1 || got.Waiting != 7 || !slices.Equal(got.FirstSilent, []string{"t00002"}) || len(o.Sites) != 0 {
 		t.Errorf("the overview has %+v and the sites %+v", got, o.Sites)
@@ -49,7 +59,7 @@ func TestNobodySpeaksForALoneReplicaButItselfAndTheVoters(t *testing.T) {
 	g.say(thief, wire.Census{{Name: "t00001", Role: wire.Laptop, Linked: true}})
 	server := g.greeted(wire.Member{Name: "server", Site: "ridge", Role: wire.Camp})
 	g.say(server, wire.Census{{Name: "t00001", Role: wire.Laptop, Linked: true}, {Name: "t00002", Site: "t00002", Role: wire.Laptop}})
-	g.pass(2*reportEvery, func() { g.say(thief, wire.Status{Hops: 3}) })
+	g.pass(2*local.ReportEvery, func() { g.say(thief, wire.Status{Hops: 3}) })
 	if got := g.loneSites(); !slices.Equal(got, []commit.Lone{{Name: "t00001"}}) || g.report().Overview().Lone.Silent != 1 {
 		t.Errorf("a force would go by %+v", got)
 	}
@@ -62,9 +72,9 @@ func TestNobodySpeaksForALoneReplicaButItselfAndTheVoters(t *testing.T) {
 func TestASiteWithOnlyLaptopsIsRememberedOnceItIsDark(t *testing.T) {
 	g := newVoterAmong(t)
 	laptop := g.hear(wire.Member{Name: "e41", Site: "spike", Role: wire.Laptop}, wire.Status{Hops: 3, Waiting: 7})
-	g.pass(2*reportEvery, func() { g.say(laptop, wire.Status{Hops: 3, Waiting: 7}) })
+	g.pass(2*local.ReportEvery, func() { g.say(laptop, wire.Status{Hops: 3, Waiting: 7}) })
 	g.drop(laptop)
-	g.pass(darkAfter+2*reportEvery, nil)
+	g.pass(darkAfter+2*local.ReportEvery, nil)
 	g.restart()
 	if got := (host{g.voter}).Sites(); !slices.ContainsFunc(got, func(s commit.Site) bool { return s.Name == "spike" && !s.Heard }) {
 		t.Errorf("a force would go by %+v", got)
@@ -100,27 +110,13 @@ func TestVotersTellEachOtherOfTheMostLoneReplicasAFewAtATime(t *testing.T) {
 		t.Errorf("a voter that has just linked is told of %d", len(told))
 	}
 	clear(told)
-	g.pass(censusEveryFar+2*reportEvery, func() {
+	g.pass(censusEveryFar+2*local.ReportEvery, func() {
 		if g.say(west, wire.Status{Hops: 3}); listen() > loneToldMax {
 			t.Fatal("one tick has told of too many")
 		}
 	})
 	if len(told) != wire.MembersMax {
 		t.Errorf("in a round it is told again of %d", len(told))
-	}
-}
-
-func TestEveryIndexHasOneTurnInARound(t *testing.T) {
-	for _, n := range []int{0, 1, 7, 16_384} {
-		turns := make([]int, n)
-		for at := time.Hour; at < time.Hour+loneLinksRound; at += 50 * time.Millisecond {
-			for i := range turnsIn(at, at+50*time.Millisecond, loneLinksRound, n) {
-				turns[i]++
-			}
-		}
-		if slices.ContainsFunc(turns, func(count int) bool { return count != 1 }) || len(slices.Collect(turnsIn(0, time.Hour, loneLinksRound, n))) != n {
-			t.Errorf("among %d, some have not had exactly one turn", n)
-		}
 	}
 }
 

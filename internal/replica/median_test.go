@@ -21,7 +21,7 @@ func TestOneWrongClockDoesNotChangeTheTimeOfACommit(t *testing.T) {
 	}
 	expect := func(when string, want time.Duration) {
 		t.Helper()
-		if off := g.median.read().Sub(truth()); off != want {
+		if off := g.clock.CommitTime().Sub(truth()); off != want {
 			t.Errorf("%s, the time is out by %v; want %v", when, off, want)
 		}
 	}
@@ -65,7 +65,7 @@ func TestAVoterThatStartsWithAWrongClockLearnsTheAgreedTime(t *testing.T) {
 	started.tellsClocks = true
 	started.cfg.Wall = func() time.Time { return stayed.Wall().AddDate(1, 0, 0) }
 	started.switchOn().say(started.greeted(office), told[len(told)-1])
-	if off := started.median.read().Sub(stayed.Wall()); off.Abs() > time.Second {
+	if off := started.clock.CommitTime().Sub(stayed.Wall()); off.Abs() > time.Second {
 		t.Errorf("the time is out by %v", off)
 	}
 }
@@ -92,16 +92,16 @@ func TestAServerTellsTheTimeOnlyWhenItsClockIsSet(t *testing.T) {
 	}
 }
 
-// primaryWithTwoServers has heard the right time from both. Its own wall clock is ahead of the monotonic one by *leap.
-func primaryWithTwoServers(t *testing.T) (g *rig, servers []*Link, leap *time.Duration) {
-	g, leap = install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name), new(time.Duration)
+// primaryWithTwoServers has heard the right time from both. Its own wall clock is ahead of the monotonic one by *jump.
+func primaryWithTwoServers(t *testing.T) (g *rig, servers []*Link, jump *time.Duration) {
+	g, jump = install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name), new(time.Duration)
 	wall := g.cfg.Wall
-	g.cfg.Wall = func() time.Time { return wall().Add(*leap) }
+	g.cfg.Wall = func() time.Time { return wall().Add(*jump) }
 	g.switchOn().pass(5*time.Second, nil)
 	for _, name := range []string{"ridge", "creek"} {
 		servers = append(servers, g.say(g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), wire.Clocks{{Milli: g.Wall().UnixMilli()}}))
 	}
-	return g, servers, leap
+	return g, servers, jump
 }
 
 // lastCommitTime returns the time of the latest commit, which must be that of the write with this id.
@@ -133,16 +133,16 @@ func TestTimesThatWaitedThroughAPauseDoNotDateACommitBack(t *testing.T) {
 	for _, l := range servers {
 		g.say(l, wire.Clocks{{Milli: g.Wall().Add(-time.Minute).UnixMilli()}})
 	}
-	if behind := g.Wall().Sub(g.median.read()); behind != time.Minute {
+	if behind := g.Wall().Sub(g.clock.CommitTime()); behind != time.Minute {
 		t.Errorf("after two clocks of three were set back by a minute, the time is back by %v", behind)
 	}
 }
 
-// To the primary, both look like a wall clock that leaps ahead.
+// To the primary, both look like a wall clock that jumps ahead.
 func TestASuspendIsToldFromAClockThatWasSetAhead(t *testing.T) {
 	for _, suspended := range []bool{true, false} {
-		g, servers, leap := primaryWithTwoServers(t)
-		*leap = time.Hour
+		g, servers, jump := primaryWithTwoServers(t)
+		*jump = time.Hour
 		g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
 		g.pass(3*time.Second, nil)
 		wantAge := time.Duration(0)
@@ -151,7 +151,7 @@ func TestASuspendIsToldFromAClockThatWasSetAhead(t *testing.T) {
 				g.drop(l)
 			} else {
 				g.say(l, *l.Peer.Status())
-				wantAge = *leap
+				wantAge = *jump
 			}
 		}
 		g.pass(time.Second, nil)
@@ -168,7 +168,7 @@ func TestTimesThatWaitedInStalledLinksDoNotDateACommitBack(t *testing.T) {
 	for _, l := range servers {
 		g.say(l, stale)
 	}
-	if behind := g.Wall().Sub(g.median.read()); behind != 0 {
+	if behind := g.Wall().Sub(g.clock.CommitTime()); behind != 0 {
 		t.Errorf("the time is back by %v", behind)
 	}
 }

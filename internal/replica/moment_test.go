@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/booking"
+	"emberline/internal/replica/clock"
 	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
@@ -47,7 +48,7 @@ func TestALaptopsWrongClockDatesNoWrite(t *testing.T) {
 		g := skew(install(t, self), wrongBy)
 		up := g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
 		g.expectOff("beside its server", 0)
-		if alarm := (Reporter{g.Replica}).Status().Alarm; !strings.HasPrefix(alarm, ClockAlarm) {
+		if alarm := (Reporter{g.Replica}).Status().Alarm; !strings.HasPrefix(alarm, clock.AlarmText) {
 			t.Errorf("a clock that is out by %v raises the alarm %q", wrongBy, alarm)
 		}
 		g.drop(up)
@@ -96,7 +97,7 @@ func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
 	g.drop(ridge)
 	g.wrongBy = -5 * time.Hour
 	g.expectWait("e41:2")
-	if g.restart(); !agree(g.moment.now(), g.truth()) {
+	if g.restart(); !agree(g.Replica.clock.AcceptTime(), g.truth()) {
 		t.Error("after a restart it believes its clock")
 	}
 	g.expectWait("e41:3")
@@ -121,7 +122,7 @@ func TestGreetingsThatWaitedThroughAPauseDateNoCommitBack(t *testing.T) {
 	for _, name := range []string{"ridge", "creek"} {
 		g.say(g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), stale)
 	}
-	if at := g.median.read(); !agree(at, g.Wall()) {
+	if at := g.clock.CommitTime(); !agree(at, g.Wall()) {
 		t.Errorf("the time is back by %v", g.Wall().Sub(at))
 	}
 }
@@ -155,7 +156,7 @@ func TestALoneVoterCommitsNothingWhileItsClockIsDisputed(t *testing.T) {
 	g.pass(500*time.Millisecond, nil)
 	g.say(ridge, wire.Clocks{g.clock("", 0)})
 	g.pass(500*time.Millisecond, nil)
-	if why := (Reporter{g.Replica}).Status().Stalled; g.db.head() != before || !strings.HasPrefix(why, ClocksDiffer) {
+	if why := (Reporter{g.Replica}).Status().Stalled; g.db.head() != before || !strings.HasPrefix(why, clock.DisputeText) {
 		t.Fatalf("it is at commit %d after %d, and says %q", g.db.head(), before, why)
 	}
 	g.wrongBy = 0
@@ -210,7 +211,7 @@ func TestACopiedFolderBringsNoSlowClockAlong(t *testing.T) {
 	g := skew(install(t, neighbour), 0)
 	g.Tail.SetNote(notes.Moment, slow.Tail.Note(notes.Moment))
 	g.restart()
-	if off := g.moment.now().Sub(g.truth()); off.Abs() > agreementMax {
+	if off := g.Replica.clock.AcceptTime().Sub(g.truth()); off.Abs() > time.Minute {
 		t.Errorf("its time is out by %v", off)
 	}
 }

@@ -66,7 +66,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	o := &offers{
 		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
 		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Entitled: sv.steward.entitled, Waits: c.Wait > 0},
-		accepted: uint32(min(max(sv.moment.now().Unix(), 1), math.MaxUint32)),
+		accepted: uint32(min(max(sv.clock.AcceptTime().Unix(), 1), math.MaxUint32)),
 	}
 	o.open = o.open && !sv.db.reception.isSure() // whatever the view says, the write will be rejected
 	waiting := slices.Concat(s.GivenUp, s.Writes)

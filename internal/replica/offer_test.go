@@ -88,7 +88,7 @@ func TestAWriteThatBelongsTooFarBackIsNotAnswered(t *testing.T) {
 func TestAWriteDoesNotPassOneThatTheViewLeftOut(t *testing.T) {
 	g, s := laptopBehindStamps(t, 50_000, 1<<62+(1e9+3600)<<bayou.StampCounterBits), new(Session)
 	g.submit(s, Submission{ID: "first", Body: byAdmin(bookingT14)})
-	g.Wall = func() time.Time { return time.Unix(2e9, 0) } // the clock is set right, and can follow the next stamp
+	g.setWall(func() time.Time { return time.Unix(2e9, 0) }) // the clock is set right, and can follow the next stamp
 	g.call(func() {
 		must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{{Name: bayou.Name{Stream: 98, Seq: 1}, Stamp: 1<<62 + 1.5e9<<bayou.StampCounterBits, ID: "later", Body: cancelBody}}))
 	})

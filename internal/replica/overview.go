@@ -2,32 +2,26 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/release"
+	"emberline/internal/replica/census"
 	"emberline/internal/trust"
+	"emberline/internal/wire"
 )
 
 // An Overview is what a replica can tell people about other machines. No decision rests on it.
 type Overview struct {
-	Uncopied int          // tentative writes that no linked peer has confirmed receiving
-	Sites    []SiteStatus // at a voter: the other sites, by name
-	Lone     LoneSummary  // which are not among those
+	Uncopied int                 // tentative writes that no linked peer has confirmed receiving
+	Sites    []census.SiteStatus // at a voter: the other sites, by name
+	Lone     census.LoneSummary  // which are not among those
 	Voters   []VoterStatus
 	Outlives string // at a voter: the losses after which commits would go on
-}
-
-// SiteStatus is the last that any voter heard from a site.
-type SiteStatus struct {
-	Name    string
-	Heard   bool
-	Silent  time.Duration
-	Lag     bayou.CSN
-	Backlog int
 }
 
 // A Standing is what the holder of a voter's certificate is to the commit group.
@@ -64,7 +58,7 @@ func (r Reporter) Overview() Overview {
 	}
 	o := Overview{Uncopied: r.db.log.Beyond(confirmed), Voters: r.voters()}
 	if r.isVoter() {
-		o.Sites, o.Lone = r.otherSites(), r.census.lone.summary()
+		o.Sites, o.Lone = r.otherSites(), r.census.LoneSummary()
 	}
 	if r.voter.seated() {
 		o.Outlives = r.voter.group.Outlives()
@@ -72,22 +66,16 @@ func (r Reporter) Overview() Overview {
 	return o
 }
 
-func (r Reporter) otherSites() (sites []SiteStatus) {
-	names := slices.Collect(maps.Keys(r.contacts.sites))
+func (r Reporter) otherSites() (sites []census.SiteStatus) {
+	names := slices.Collect(r.census.Sites)
 	for _, m := range r.members.dir.All() {
 		names = append(names, m.Site)
 	}
 	slices.Sort(names)
-	now, head := r.Now(), r.db.head()
 	for _, name := range slices.Compact(names) {
-		if name == r.Self.Site || r.census.lone.named(name) != nil {
-			continue
+		if name != r.Self.Site && !r.census.IsLone(name) {
+			sites = append(sites, r.census.Site(name, r.db.head()))
 		}
-		s := SiteStatus{Name: name}
-		if c, ok := r.contacts.sites[name]; ok {
-			s.Heard, s.Silent, s.Lag, s.Backlog = true, now-c.at, head-min(c.commit, head), int(c.waiting)
-		}
-		sites = append(sites, s)
 	}
 	return sites
 }
@@ -160,4 +148,49 @@ func (r Reporter) Keys() (keys []KeyStatus) {
 	}
 	slices.SortStableFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return keys
+}
+
+// A FleetEntry is a replica as last heard of.
+type FleetEntry struct {
+	wire.Report
+	Lag    bayou.CSN     // how far it then was behind the commits that are here now
+	Gone   bool          // it is retired or revoked, or a voter that has been removed
+	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
+}
+
+// Replicas lists this replica and all that it has heard of. One that is known only as an
+// address has no Release, and has been silent for as long as this replica has run.
+func (r Reporter) Replicas() (list []FleetEntry) {
+	head := r.db.head()
+	self := wire.Report{Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax, Commit: head}
+	self.Troubles, self.BackedUp = r.health.troubles, r.health.backedUp
+	self.Tentative, self.Oldest = antientropy.Backlog(r.db.log)
+	now, list := r.Wall(), make([]FleetEntry, 0, r.census.Len()+1)
+	add := func(report wire.Report) {
+		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
+		e.Gone = e.HasRetired() || !e.Lone() && (r.db.revocations.Barred().Revoked(auth.Key{Credential: report.Credential()}) || r.members.roster.HasRemoved(e.Key))
+		if e.Oldest != 0 {
+			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
+		}
+		list = append(list, e)
+	}
+	add(self)
+	for report := range r.census.All {
+		add(report)
+	}
+	for report := range r.census.AllLone {
+		add(report)
+	}
+	for _, m := range r.members.dir.All() {
+		if _, known := r.census.Of(m.Name); !known && m.Name != r.Self.Name && !m.Lone() {
+			list = append(list, FleetEntry{Report: wire.Report{Name: m.Name, Site: m.Site, Role: m.Role, Ago: r.Now()}})
+		}
+	}
+	return list
+}
+
+// ByName sorts what Replicas has returned, which needs no lock. Of a laptop that has been both in a camp and alone, it keeps the later word.
+func ByName(list []FleetEntry) []FleetEntry {
+	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Ago, b.Ago)) })
+	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name })
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/replica/census"
+	"emberline/internal/replica/local"
 	"emberline/internal/wire"
 )
 
@@ -39,12 +41,12 @@ func TestVotersShareOnlyTheirOwnContacts(t *testing.T) {
 	if g.deliver(camp, wire.Sites{{Name: "camp-3"}}) == nil {
 		t.Error("a camp was allowed to report on sites")
 	}
-	g.now += reportEvery
+	g.now += local.ReportEvery
 	g.step(Tick{})
 
-	want := []SiteStatus{
-		{Name: "camp-1", Heard: true, Silent: reportEvery, Backlog: 5},
-		{Name: "camp-2", Heard: true, Silent: time.Minute + reportEvery, Backlog: 7},
+	want := []census.SiteStatus{
+		{Name: "camp-1", Heard: true, Silent: local.ReportEvery, Backlog: 5},
+		{Name: "camp-2", Heard: true, Silent: time.Minute + local.ReportEvery, Backlog: 7},
 	}
 	if got := g.report().Overview().Sites; !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/replica/clock"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -22,7 +23,7 @@ type primary struct {
 	term   uint64
 	sealer trust.KeyID
 	draft  *bayou.Draft
-	median *medianClock
+	clock  *clock.Clock
 	over   atomic.Bool
 	form   proposalForm
 
@@ -59,13 +60,13 @@ const (
 	inFlightBytesMax = 2 << 20
 )
 
-func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, median *medianClock, sealer trust.KeyID) *primary {
+func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, clock *clock.Clock, sealer trust.KeyID) *primary {
 	rules := &booking.Rules{FirstLevel: e.FirstLevel}
 	draft := bayou.NewDraft(db.log, rules, past{e.History})
 	draft.UseLanes(e.DraftLanes, rules)
 	inFlight.drop(len(inFlight.list)) // what earlier primaries have left can never commit
 	return &primary{
-		env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median,
+		env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, clock: clock,
 		waiting: map[bayou.CSN]proposal{}, proposed: db.head(), inFlight: inFlight,
 	}
 }
@@ -81,7 +82,7 @@ func (p *primary) conclude() {
 	}
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
-		batch := p.draft.Take(p.median.read())
+		batch := p.draft.Take(p.clock.CommitTime())
 		p.out.start(Job{Lane: Drafting, Run: func(emit func(Input) bool) error { return p.execute(batch, emit) }})
 		if batch.Len() == 0 {
 			return
@@ -110,7 +111,7 @@ func (p *primary) batchDue() bool {
 	}
 	gap = max(gap, proposeGapEach*time.Duration(underWay))
 	due := n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
-	return due && !p.heldBack && !p.median.unsure()
+	return due && !p.heldBack && !p.clock.Unsure()
 }
 
 // execute runs alongside Step.

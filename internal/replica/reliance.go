@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/clock"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/state"
@@ -20,7 +21,7 @@ type reliance struct {
 	db     *database
 	links  *links
 	router *topology.Router
-	touch  *lastTouch
+	touch  *clock.LastContact
 
 	kept, noted keptReliance
 	due         []dueCommit // that have yet to come, oldest first
@@ -57,7 +58,7 @@ func (r *reliance) load() error {
 // outOfTouch counts from the last word, as the primary does, and not from when its loss was noticed.
 func (r *reliance) outOfTouch() time.Duration {
 	noticed := r.router.OutOfTouch(r.Now())
-	return max(noticed+time.Duration(r.touch.unheardFor(r.Now(), noticed))*time.Second, r.router.Unproven(r.Now()))
+	return max(noticed+time.Duration(r.touch.UnheardFor(r.Now(), noticed))*time.Second, r.router.Unproven(r.Now()))
 }
 
 // dark reports whether the primary has been out of reach for cutOffAfter, in this run or since an earlier one.

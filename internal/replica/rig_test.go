@@ -154,6 +154,9 @@ func newVoterAmong(t testing.TB, others ...string) *rig {
 	return install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, append([]string{self.Name}, others...)...).switchOn()
 }
 
+// setWall gives a running replica another wall clock.
+func (g *rig) setWall(wall func() time.Time) { g.Wall, g.local.Wall = wall, wall }
+
 func (g *rig) must(err error) {
 	g.t.Helper()
 	if err != nil {

@@ -153,7 +153,7 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 		}
 	}
 	for _, m := range laptops {
-		key, l := k.keyOf(m.Name, credentialIn(m)), k.links.named(m.Name, k.members.roster)
+		key, l := k.keyOf(m.Name, m.Credential()), k.links.named(m.Name, k.members.roster)
 		noted := slices.ContainsFunc(k.book.Borrowers, func(b schema.Keeper) bool { return b.Key == key })
 		if !noted && key != (schema.Credential{}) && !k.db.log.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
 			k.book.Borrowers = append(k.book.Borrowers, schema.Keeper{Name: m.Name, Key: key})

@@ -88,7 +88,7 @@ func (r Reporter) Status() Status {
 		Tentative: db.view.Waiting(),
 		Twins:     db.view.Committed().Twins(),
 		Ready:     r.start.ready, DiskLow: db.disk.Space() != flush.Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(),
-		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
+		OutOfTouch: max(r.touch.Age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
@@ -147,7 +147,7 @@ func (r Reporter) stalled() string {
 	case r.disk.Space() != flush.Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
-		return cmp.Or(r.voter.explain(), r.median.explain(), r.steward.explain(r.voter))
+		return cmp.Or(r.voter.explain(), r.clock.Explain(), r.steward.explain(r.voter))
 	case len(r.links.open) == 0:
 		return "no other replica is in reach"
 	case r.router.Lost():
@@ -272,3 +272,6 @@ func (r Reporter) Group() (*commit.Group, error) {
 func explainStop(db *database) string {
 	return cmp.Or(db.upgradeNeeded(), fmt.Sprintf("this replica can't apply a commit, and shows none from there on (%v)", db.log.Stopped()))
 }
+
+// TokenTime returns the time by which tokens expire here.
+func (r Reporter) TokenTime() time.Time { return r.clock.TokenTime() }

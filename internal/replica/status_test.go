@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/local"
 	"emberline/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func TestClonesRaiseAnAlarmAndRestartsDoNot(t *testing.T) {
 		if strings.Contains(alarm, "both "+neighbour.Name) != c.cloned || answer.Cloned != c.cloned {
 			t.Errorf("%s: the alarm is %q, and the answer %+v", name, alarm, answer)
 		}
-		if g.now += 2 * cloneMemory; g.report().Status().Alarm != "" {
+		if g.now += 2 * time.Minute; g.report().Status().Alarm != "" {
 			t.Errorf("%s: the alarm outlasts its cause", name)
 		}
 	}
@@ -74,7 +75,7 @@ func TestClonesRaiseAnAlarmAndRestartsDoNot(t *testing.T) {
 
 func TestAVoterRemembersOverARestartHowLongASiteHasBeenDark(t *testing.T) {
 	g := newVoterAmong(t)
-	g.pass(3*reportEvery, nil)
+	g.pass(3*local.ReportEvery, nil)
 	camp := g.greeted(wire.Member{Name: "server", Site: "camp-1", Role: wire.Camp})
 	g.pass(20*time.Second, func() { g.say(camp, wire.Status{Waiting: 5}) })
 	g.drop(camp)

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/replica/local"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -45,7 +46,8 @@ func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
 	}
 	must(g.db.log.Receive(bayou.NewPeer(), flood))
 	l := g.greeted(server)
-	g.contacts.confirmArrivals(g.db.log, g.links)
+	g.now += local.ReportEvery
+	g.confirmArrivals(g.now)
 	for _, m := range g.sent(l) {
 		if _, err := wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)); err != nil {
 			t.Errorf("its peer refuses a %T: %v", m, err)

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/long"
+	"emberline/internal/replica/local"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -198,7 +199,7 @@ func (g *rig) amongLiars(d time.Duration, head bayou.CSN) (backedOff []string) {
 		g.members.learn(office, liars[name])
 	}
 	claim := allIsWell
-	for end := g.now + d; g.now < end; g.now += planGapMax {
+	for end := g.now + d; g.now < end; g.now += local.TickGapMax {
 		if g.now%(2*topology.BeaconEvery) == 0 {
 			claim.Beacon = g.beacon(0)
 		}
@@ -274,7 +275,7 @@ func TestLaptopTriesAVoterSoonEnoughAndSeldomEnough(t *testing.T) {
 		status := wire.Status{Hops: c.hops, Ready: true, Primary: office.Name}
 		g, l := under(t, server, status)
 		var at []time.Duration
-		for ; g.now < c.over; g.now += planGapMax {
+		for ; g.now < c.over; g.now += local.TickGapMax {
 			if c.beacons && g.now%(2*topology.BeaconEvery) == 0 {
 				status.Beacon = g.beacon(0)
 			}

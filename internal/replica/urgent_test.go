@@ -25,7 +25,7 @@ var (
 var beforeAllSlots = time.Unix(1, 0)
 
 func (g *rig) early() *rig {
-	g.Wall = func() time.Time { return beforeAllSlots.Add(g.now) }
+	g.setWall(func() time.Time { return beforeAllSlots.Add(g.now) })
 	return g
 }
 

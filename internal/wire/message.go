@@ -16,6 +16,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/schema"
 )
 
 // A Role is the part that a replica plays in the cluster.
@@ -374,3 +375,6 @@ func (Signed) kind() kind   { return kindSigned }
 func (Commits) kind() kind  { return kindCommits }
 
 func (Arbitration) kind() kind { return kindArbitration }
+
+// Credential returns the replica's key and issuer, which are zero if they are not known.
+func (r Report) Credential() schema.Credential { return schema.Credential{ID: r.Key, Issuer: r.Issuer} }

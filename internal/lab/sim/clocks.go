@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/replica/clock"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -16,7 +17,7 @@ const clockTolerance = 3 * time.Second
 
 // alarmIn returns the alarm in a replica's status, unless it is rightly about its clock: that has been wrong, or two others have.
 func (p *process) alarmIn(s replica.Status) string {
-	if skewed := p.world.skewed; strings.HasPrefix(s.Alarm, replica.ClockAlarm) && (skewed[p.machine] || len(skewed) >= 2) {
+	if skewed := p.world.skewed; strings.HasPrefix(s.Alarm, clock.AlarmText) && (skewed[p.machine] || len(skewed) >= 2) {
 		return ""
 	}
 	return s.Alarm
@@ -51,7 +52,7 @@ func (p *process) checkDates(a *accepted, came time.Time) {
 // settleClocks is the operator, who sets the clocks if a status asks for that. One wrong clock beside two right ones must need nobody.
 // A voter and its replacements have one name, and so count as one.
 func (w *world) settleClocks(s replica.Status) {
-	if !strings.HasPrefix(s.Stalled, replica.ClocksDiffer) {
+	if !strings.HasPrefix(s.Stalled, clock.DisputeText) {
 		return
 	}
 	var wrong []*machine

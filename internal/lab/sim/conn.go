@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/replica"
+	"emberline/internal/replica/clock"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -330,7 +331,7 @@ func (e *end) refuse(err error) {
 	replaced := slices.Contains(p.world.replaced, p.machine) && strings.Contains(alarm, "has been restored or moved")
 	twins := slices.ContainsFunc(p.world.replaced, func(m *machine) bool { return strings.HasPrefix(alarm, "two running machines are both "+m.name+",") })
 	// A thief is believed about his clock, so a replica that has no other to go by can't tell which of the two is wrong.
-	lone := strings.HasPrefix(alarm, replica.ClockAlarm) && strings.Contains(alarm, "another machine's") && len(p.world.skewed) > 0
+	lone := strings.HasPrefix(alarm, clock.AlarmText) && strings.Contains(alarm, "another machine's") && len(p.world.skewed) > 0
 	alarmed := alarm != "" && !hung && !replaced && !twins && !lone
 	if !e.touchesThief() || alarmed {
 		p.violate("protocol", "refuses a message from %s: %v; its alarm is %q", e.peer.name, err, alarm)

@@ -5,8 +5,6 @@
 package link
 
 import (
-	"iter"
-
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/commit"
@@ -41,12 +39,21 @@ func (l *Link) Posing() bool {
 	return l.Key.Role == wire.Camp && l.CertifiedSite != "" && l.CertifiedSite != l.Peer.Site
 }
 
-// A List yields some of a replica's links as they are now, in the order in which they opened.
-type List[L any] iter.Seq[*L]
+// A List shows some of a replica's links as they are now, in the order in which they opened.
+type List[L any] struct {
+	Len func() int
+	At  func(int) *L
+}
+
+// All yields them.
+func (list List[L]) All(yield func(*L) bool) {
+	for i := 0; i < list.Len() && yield(list.At(i)); i++ {
+	}
+}
 
 // Find returns the first that matches, or nil.
 func (list List[L]) Find(match func(*L) bool) *L {
-	for l := range list {
+	for l := range list.All {
 		if match(l) {
 			return l
 		}

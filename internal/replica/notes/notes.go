@@ -16,22 +16,22 @@ import (
 
 // The names of the notes.
 const (
-	Members  = "members"   // the directory
-	Anchors  = "anchors"   // and its anchors
-	Keys     = "keys"      // those that it has met
-	Roster   = "roster"    // except at a voter, which keeps it beside its key
-	Relayed  = "relayed"   // the roster by the word of a laptop's server
-	InStep   = "in-step"   // see startup.inStepAtZero
-	Refill   = "refill"    // while an old or empty folder catches up
-	Carried  = "carried"   // by site, the commit that the last file from there stated
-	Touch    = "touch"     // when the primary was last in reach
-	Census   = "census"    // at a voter
-	Lone     = "lone/"     // and a name; at a voter, see loneCensus
-	Sites    = "sites"     // at a voter; see contacts
-	Clock    = "clock"     // see clusterClock
-	Moment   = "moment"    // see momentClock
-	Errors   = "errors"    // see clockErrors
-	Sets     = "sets"      // and medianClock.setsThen
+	Members  = "members" // the directory
+	Anchors  = "anchors" // and its anchors
+	Keys     = "keys"    // those that it has met
+	Roster   = "roster"  // except at a voter, which keeps it beside its key
+	Relayed  = "relayed" // the roster by the word of a laptop's server
+	InStep   = "in-step" // see startup.inStepAtZero
+	Refill   = "refill"  // while an old or empty folder catches up
+	Carried  = "carried" // by site, the commit that the last file from there stated
+	Touch    = "touch"   // when the primary was last in reach
+	Census   = "census"  // at a voter
+	Lone     = "lone/"   // and a name; at a voter, see loneCensus
+	Sites    = "sites"   // at a voter; see contacts
+	Clock    = "clock"   // this and the next three are package clock's
+	Moment   = "moment"
+	Errors   = "errors"
+	Sets     = "sets"
 	Reliance = "reliance"  // see keptReliance
 	Keeper   = "keeper"    // see keeperBook
 	Receipts = "receipts/" // and a number; see receiptFile

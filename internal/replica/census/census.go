@@ -1,32 +1,39 @@
-package replica
+// Package census keeps the voters' list of every replica and site, as last heard of. It tells an administrator how the fleet
+// is, and who would stop after an upgrade.
+//
+// Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It reports only changes, and the
+// voter takes a linked laptop to be heard whenever the reporter is. Voters pass their lists to each other. Lone replicas may be
+// thousands, and are listed apart (lone.go). So are the sites (sites.go), and keys that two machines use (clones.go).
+//
+//  1. No result rests on the census. It decides only whom a hold waits for, and which sites a force must name.
+//  2. A replica that is new to a voter, or has gone back to an older release, is saved at once. The voters have all just been
+//     restarted when an upgrade is checked, and a dark camp can't report again.
+//  3. A reporter may be stolen. It adds only so many names, and only of its own site. Only a camp's server can name their keys.
+//  4. The time that a step takes doesn't grow with the number of lone replicas.
+package census
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"emberline/internal/antientropy"
 	"emberline/internal/auth"
-	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/replica/link"
+	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-// A census is a voter's list of every replica, as last heard of; lone.go has the lone ones. It tells an administrator how the
-// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits,
-// whom a hold waits for, and which sites a force must name.
-//
-// Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It
-// reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is.
-// Voters pass their lists to each other. They also save them, because they have all just been
-// restarted when the question is asked, and a dark camp can't report again.
-type census struct {
-	*env
-	links *links
+// A Census is a list of replicas, as last heard of. Except at a voter it has only those that the replica reports on.
+type Census struct {
+	*local.Env
+	links Links
+	sites contacts
 	lone  *loneCensus // empty except at a voter
 
 	entries map[string]censusEntry // by name
@@ -48,42 +55,50 @@ type censusEntry struct {
 	Via   string    // and the one that did so last
 }
 
-// A censusLink is what a link was last sent, and what it has brought.
-type censusLink struct {
+// A Link is what a link was last sent, and what it has brought.
+type Link struct {
+	*link.Link
+
 	news, moves uint64
 	at          time.Duration
 	linked      wire.Census // those whom the peer has links to
 }
 
 const (
-	// Numbers that have moved are reported every censusEveryNear, and between voters all are.
+	// Numbers that have moved are reported every EveryNear, and between voters all are.
 	// An idle uplink carries a report only every censusEveryFar.
-	censusEveryNear = 10 * time.Second
-	censusEveryFar  = 5 * time.Minute
+	EveryNear      = 10 * time.Second
+	censusEveryFar = 5 * time.Minute
 
 	// At censusMax the longest silent gives way. A thief can invent names, so any replica but a
-	// voter adds at most censusShareMax.
-	censusMax      = wire.MembersMax + censusShareMax
-	censusShareMax = 256
-	censusTextMax  = 256 // bytes in one report, so that a full list fits into a message
+	// voter adds at most ShareMax.
+	censusMax     = wire.MembersMax + ShareMax
+	ShareMax      = 256
+	censusTextMax = 256 // bytes in one report, so that a full list fits into a message
 )
 
-func loadCensus(e *env, ls *links, met auth.Keys, revocations *auth.Watch) (*census, error) {
+// Links are the connections from which a census learns.
+type Links struct {
+	Open, Voters link.List[Link]
+}
+
+// Load returns the census as it was saved. The replica has met the given keys.
+func Load(e *local.Env, ls Links, met auth.Keys, revocations *auth.Watch) (*Census, error) {
 	lone, err := loadLoneCensus(e, ls, revocations)
 	if err != nil {
 		return nil, err
 	}
-	c := &census{env: e, links: ls, lone: lone, entries: map[string]censusEntry{}, shares: map[string]int{}}
+	c := &Census{Env: e, links: ls, lone: lone, entries: map[string]censusEntry{}, shares: map[string]int{}}
 	err = notes.Load(e.Tail, notes.Census, &c.entries)
 	for _, key := range slices.Backward(met) { // release 0.3.0 saved none
-		c.noteServersKey(key)
+		c.NoteServersKey(key)
 	}
 	c.noteSaved()
-	return c, err
+	return c, errors.Join(err, c.sites.load(e))
 }
 
-// noteServersKey gives a server's entry the key that it lacks, without which no revocation would match it.
-func (c *census) noteServersKey(key auth.Key) {
+// NoteServersKey gives a server's entry the key that it lacks, without which no revocation would match it.
+func (c *Census) NoteServersKey(key auth.Key) {
 	if e := c.entries[key.Name]; e.Role == wire.Camp && key.Role == wire.Camp && e.Key == (schema.KeyID{}) {
 		e.Key, e.Issuer = key.ID, key.Issuer
 		c.entries[key.Name] = e
@@ -91,86 +106,95 @@ func (c *census) noteServersKey(key auth.Key) {
 	}
 }
 
-func (c *census) save() {
+func (c *Census) save() {
 	notes.Save(c.Tail, notes.Census, c.entries)
 	c.savedAt = c.Now()
 	c.noteSaved()
 }
 
-func (c *census) noteSaved() {
+func (c *Census) noteSaved() {
 	c.saved, c.savedNews, c.misleads = map[string]release.Level{}, c.news, false
 	for name, e := range c.entries {
 		c.saved[name] = e.Level
 	}
 }
 
-func (c *census) isSaved() bool { return c.savedNews == c.news }
+// Saved reports whether the tail's note has all News.
+func (c *Census) Saved() bool { return c.savedNews == c.news }
 
-// saveIfUrgent saves a voter's list, and reports true, if after a restart it would overlook a replica that an upgrade stops.
-func (c *census) saveIfUrgent() bool {
-	urgent := c.misleads && c.isVoter()
+// News differs whenever it has changed who runs what, or who is linked here.
+func (c *Census) News() uint64 { return c.news }
+
+// SaveIfUrgent syncs whatever a voter must not forget in a restart. It reports whether that has made the list Saved.
+func (c *Census) SaveIfUrgent() bool {
+	urgent := c.misleads && c.IsVoter()
 	if urgent {
 		c.save()
+	}
+	if urgent || c.lone.urgent {
+		c.lone.urgent = false
+		c.Disk.Tail.Sync()
 	}
 	return urgent
 }
 
-// greet notes at once a peer that is news of that kind.
-func (c *census) greet(l *Link) {
+// Greet notes at once a peer that has said Hello, if it is news of that kind.
+func (c *Census) Greet(l *Link) {
 	switch {
-	case !c.isVoter():
+	case !c.IsVoter():
 	case l.Peer.Lone():
 		c.lone.look(l)
 	case c.overlooks(l.Peer.Name, l.Build.Level):
 		c.look()
 	}
-	if c.isVoter() && l.ToVoter() && !l.Aside {
+	if c.IsVoter() && l.ToVoter() && !l.Aside {
 		c.lone.welcome(l)
 	}
 }
 
-func (c *census) overlooks(name string, level release.Level) bool {
+func (c *Census) overlooks(name string, level release.Level) bool {
 	saved, known := c.saved[name]
 	return !known || level < saved
 }
 
-func (c *census) tick(parent *topology.Peer) {
-	if c.isVoter() {
+// Tick does what is periodic. The parent is the peer that leads toward the primary, if any.
+func (c *Census) Tick(parent *topology.Peer) {
+	if c.IsVoter() {
+		c.sites.tick(c.Env, c.links)
 		c.lone.tick()
 	}
-	if c.Now()-c.takenAt >= reportEvery {
-		c.take(parent)
+	if c.Now()-c.takenAt >= local.ReportEvery {
+		c.Take(parent)
 	}
 }
 
-// take notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
-func (c *census) take(parent *topology.Peer) {
+// Take notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
+func (c *Census) Take(parent *topology.Peer) {
 	now := c.Now()
 	c.takenAt = now
 	c.prune()
 	c.look()
-	for _, l := range c.links.open {
-		if (l.ToVoter() || l.Peer == parent && parent.Far() && !c.isVoter()) && l.Session.Answered() {
+	for l := range c.links.Open.All {
+		if (l.ToVoter() || l.Peer == parent && parent.Far() && !c.IsVoter()) && l.Session.Answered() {
 			c.tell(l, now)
 		}
 	}
-	if c.isVoter() && !c.misleads && (!c.isSaved() || now-c.savedAt >= censusEveryFar) {
+	if c.IsVoter() && !c.misleads && (!c.Saved() || now-c.savedAt >= censusEveryFar) {
 		c.save()
 	}
 }
 
-func (c *census) tell(l *Link, now time.Duration) {
-	told := &l.census
-	all := told.news != c.news || now-told.at >= censusEveryFar
-	if !all && (now-told.at < censusEveryNear || told.moves == c.moves && !l.InGroup()) {
+func (c *Census) tell(l *Link, now time.Duration) {
+	all := l.news != c.news || now-l.at >= censusEveryFar
+	if !all && (now-l.at < EveryNear || l.moves == c.moves && !l.InGroup()) {
 		return
 	}
-	told.news, told.moves, told.at = c.news, c.moves, now
-	reports := c.reports()
-	if !all && !c.isVoter() {
+	l.news, l.moves, l.at = c.news, c.moves, now
+	reports := c.Reports()
+	if !all && !c.IsVoter() {
 		reports = slices.DeleteFunc(reports, func(r wire.Report) bool { return !r.Linked })
 	}
-	if !c.isVoter() {
+	if !c.IsVoter() {
 		for i := range reports {
 			if abridge(&reports[i], c.Self.Site); !all {
 				reports[i].Key, reports[i].Issuer = schema.KeyID{}, schema.KeyID{}
@@ -193,19 +217,19 @@ func abridge(r *wire.Report, site string) {
 }
 
 // look notes the peers at the other end of the links, and those whom they have links to.
-func (c *census) look() {
+func (c *Census) look() {
 	linked := map[string]bool{}
-	for _, l := range c.links.open {
+	for l := range c.links.Open.All {
 		p := l.Peer
-		if !p.Greeted() || c.isVoter() && p.Lone() || !c.isVoter() && (p.Far() || l.ToVoter()) && !c.relays(l) {
+		if !p.Greeted() || c.IsVoter() && p.Lone() || !c.IsVoter() && (p.Far() || l.ToVoter()) && !c.relays(l) {
 			continue
 		}
 		own := l.report(c.Now())
 		linked[p.Name] = true
-		c.note(p.Name, own)
-		for _, r := range l.census.linked {
+		c.Note(p.Name, own)
+		for _, r := range l.linked {
 			r.Ago, linked[r.Name] = own.Ago, true
-			c.note(l.Key.Name, r)
+			c.Note(l.Key.Name, r)
 		}
 	}
 	for name, e := range c.entries {
@@ -232,14 +256,14 @@ func (l *Link) report(now time.Duration) wire.Report {
 }
 
 // relays reports whether this camp's server is the way to the primary for the peer's camp.
-func (c *census) relays(l *Link) bool {
+func (c *Census) relays(l *Link) bool {
 	return c.Self.Role == wire.Camp && !l.ToVoter() && l.Peer.Far() && l.Peer.Status().Relayed
 }
 
-// hear takes a peer's reports. Only a voter's may be about voters. A server's may be about a camp that it relays, but adds
+// Hear takes a peer's reports. Only a voter's may be about voters. A server's may be about a camp that it relays, but adds
 // nobody there and raises no level, or a stolen one could hide who would stop after an upgrade.
-func (c *census) hear(from *Link, reports wire.Census) {
-	if !c.isVoter() && !c.relays(from) {
+func (c *Census) Hear(from *Link, reports wire.Census) {
+	if !c.IsVoter() && !c.relays(from) {
 		return
 	}
 	if !from.ToVoter() {
@@ -256,31 +280,31 @@ func (c *census) hear(from *Link, reports wire.Census) {
 				r.Release, r.Level = old.Release, old.Level
 			}
 		}
-		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
+		reports = slices.DeleteFunc(reports[:min(len(reports), ShareMax)], func(r wire.Report) bool {
 			old, known := c.last(r)
 			relayed := from.Key.Role == wire.Camp && known && old.Site == r.Site
-			if r.Lone() && c.isVoter() {
+			if r.Lone() && c.IsVoter() {
 				return !relayed || r.Key != old.Key && r.Key != schema.KeyID{} // a false key that is revoked would take it off the list
 			}
 			moved := old.Role == wire.Camp && old.Key != (schema.KeyID{}) && old.Site != r.Site && from.Key.Role != wire.Camp // a laptop can claim any site
 			return r.Site != from.Peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
-	was := from.census.linked
-	from.census.linked = nil
+	was := from.linked
+	from.linked = nil
 	for _, r := range reports {
 		if r.Linked && !from.ToVoter() {
-			from.census.linked = append(from.census.linked, r)
+			from.linked = append(from.linked, r)
 		} else if e := c.entries[r.Name]; e.Via == from.Key.Name && slices.ContainsFunc(was, func(w wire.Report) bool { return w.Name == r.Name }) {
 			e.Heard = time.Time{} // it was taken to be heard until now, but has gone
 			c.entries[r.Name] = e
 		}
-		c.note(from.Key.Name, r)
+		c.Note(from.Key.Name, r)
 	}
 }
 
 // last returns the entry that a report would replace.
-func (c *census) last(r wire.Report) (e censusEntry, known bool) {
+func (c *Census) last(r wire.Report) (e censusEntry, known bool) {
 	if lone := c.lone.named(r.Name); lone != nil && r.Lone() {
 		return lone.censusEntry, true
 	}
@@ -288,15 +312,15 @@ func (c *census) last(r wire.Report) (e censusEntry, known bool) {
 	return e, known
 }
 
-// noteFile notes how the writer of a carried file was when it wrote that, unless later news has come. A file of release 0.3.0
+// NoteFile notes how the writer of a carried file was when it wrote that, unless later news has come. A file of release 0.3.0
 // has no date, and counts as no newer than this replica's start.
-func (c *census) noteFile(h wire.Hello, waiting uint32, oldest int64) {
+func (c *Census) NoteFile(h wire.Hello, waiting uint32, oldest int64) {
 	ago := c.Now()
 	if h.Written != 0 {
 		ago = c.Wall().Sub(time.UnixMilli(h.Written))
 	}
 	if old, known := c.entries[h.Self.Name]; !known || c.Wall().Sub(old.Heard) > ago {
-		c.note(h.Self.Name, wire.Report{
+		c.Note(h.Self.Name, wire.Report{
 			Name: h.Self.Name, Site: h.Self.Site, Role: h.Self.Role, Release: h.Build.Name, Level: h.Build.Level,
 			Commit: h.Commit, Tentative: waiting, Oldest: oldest, Ago: ago,
 		})
@@ -306,12 +330,13 @@ func (c *census) noteFile(h wire.Hello, waiting uint32, oldest int64) {
 // censusSlack keeps a report that has gone round the voters from passing for a later one.
 const censusSlack = time.Second
 
-func (c *census) note(by string, r wire.Report) {
-	if r.Lone() && c.isVoter() {
+// Note takes a report on the word of a named replica, which the caller has checked.
+func (c *Census) Note(by string, r wire.Report) {
+	if r.Lone() && c.IsVoter() {
 		c.lone.note(r, false)
 		return
 	}
-	r.Linked = r.Linked && !c.isVoter() // voters tell each other everything anyway
+	r.Linked = r.Linked && !c.IsVoter() // voters tell each other everything anyway
 	old, known := c.entries[r.Name]
 	if r.Key == (schema.KeyID{}) {
 		r.Key, r.Issuer = old.Key, old.Issuer
@@ -334,7 +359,7 @@ func (c *census) note(by string, r wire.Report) {
 		return
 	case known:
 		latest.By = old.By
-	case len(c.entries) >= censusMax, c.shares[by] >= censusShareMax && c.entries[by].Role != wire.Voter:
+	case len(c.entries) >= censusMax, c.shares[by] >= ShareMax && c.entries[by].Role != wire.Voter:
 		return
 	default:
 		c.shares[by]++
@@ -349,11 +374,11 @@ func (c *census) note(by string, r wire.Report) {
 }
 
 // prune drops the longest silent from a full list, and counts the shares.
-func (c *census) prune() {
+func (c *Census) prune() {
 	if len(c.entries) >= censusMax {
-		reports := c.reports()
+		reports := c.Reports()
 		slices.SortStableFunc(reports, func(a, b wire.Report) int { return cmp.Compare(b.Ago, a.Ago) })
-		for _, r := range reports[:censusShareMax] {
+		for _, r := range reports[:ShareMax] {
 			delete(c.entries, r.Name)
 		}
 	}
@@ -363,12 +388,8 @@ func (c *census) prune() {
 	}
 }
 
-func credentialIn(r wire.Report) schema.Credential {
-	return schema.Credential{ID: r.Key, Issuer: r.Issuer}
-}
-
-// reports returns the entries by name.
-func (c *census) reports() (reports wire.Census) {
+// Reports returns All by name.
+func (c *Census) Reports() (reports wire.Census) {
 	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
 		reports = append(reports, c.entries[name].asOf(c.Wall()))
 	}
@@ -380,47 +401,21 @@ func (e censusEntry) asOf(now time.Time) wire.Report {
 	return e.Report
 }
 
-// A FleetEntry is a replica as last heard of.
-type FleetEntry struct {
-	wire.Report
-	Lag    bayou.CSN     // how far it then was behind the commits that are here now
-	Gone   bool          // it is retired or revoked, or a voter that has been removed
-	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
-}
-
-// Replicas lists this replica and all that it has heard of. One that is known only as an
-// address has no Release, and has been silent for as long as this replica has run.
-func (r Reporter) Replicas() (list []FleetEntry) {
-	head := r.db.head()
-	self := wire.Report{Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax, Commit: head}
-	self.Troubles, self.BackedUp = r.health.troubles, r.health.backedUp
-	self.Tentative, self.Oldest = antientropy.Backlog(r.db.log)
-	now, list := r.Wall(), make([]FleetEntry, 0, len(r.census.entries)+len(r.census.lone.entries)+1)
-	add := func(report wire.Report) {
-		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
-		e.Gone = e.HasRetired() || !e.Lone() && (r.census.lone.isRevoked(report) || r.members.roster.HasRemoved(e.Key))
-		if e.Oldest != 0 {
-			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
-		}
-		list = append(list, e)
-	}
-	add(self)
-	for _, e := range r.census.entries {
-		add(e.asOf(now))
-	}
-	for e := range r.census.lone.live {
-		add(e.asOf(now))
-	}
-	for _, m := range r.members.dir.All() {
-		if _, known := r.census.entries[m.Name]; !known && m.Name != r.Self.Name && !m.Lone() {
-			list = append(list, FleetEntry{Report: wire.Report{Name: m.Name, Site: m.Site, Role: m.Role, Ago: r.Now()}})
+// All yields the replicas that are not lone, in no order.
+func (c *Census) All(yield func(wire.Report) bool) {
+	now := c.Wall()
+	for _, e := range c.entries {
+		if !yield(e.asOf(now)) {
+			return
 		}
 	}
-	return list
 }
 
-// ByName sorts what Replicas has returned, which needs no lock. Of a laptop that has been both in a camp and alone, it keeps the later word.
-func ByName(list []FleetEntry) []FleetEntry {
-	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Ago, b.Ago)) })
-	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name })
+// Of returns one of those. Its Ago is not brought up to date.
+func (c *Census) Of(name string) (r wire.Report, known bool) {
+	e, known := c.entries[name]
+	return e.Report, known
 }
+
+// Len counts the replicas, lone ones too.
+func (c *Census) Len() int { return len(c.entries) + len(c.lone.entries) }

@@ -1,4 +1,4 @@
-package replica
+package clock
 
 import (
 	"maps"
@@ -16,10 +16,10 @@ const clockErrorsKept = 256
 
 // neighbourClock returns the clock at the other end of a link, if it is of a kind whose error is kept. Otherwise it returns zero.
 func (c *medianClock) neighbourClock(l *Link) time.Time {
-	if c.isVoter() || l.ToVoter() {
-		return l.clock.laptop
+	if c.IsVoter() || l.ToVoter() {
+		return l.laptop
 	}
-	return l.clock.heard[l.Key.Name]
+	return l.heard[l.Key.Name]
 }
 
 // shows reports whether a neighbour's clock agrees with a time, as it is or with its known error.
@@ -30,11 +30,11 @@ func (c *medianClock) shows(l *Link, zero time.Time) bool {
 
 // hearSets forgets the error of a clock that has been set since that was noted.
 func (c *medianClock) hearSets(l *Link, clocks wire.Clocks) {
-	l.clock.sets = 0
+	l.sets = 0
 	if n := len(clocks); n > 0 && clocks[n-1].Name == setsName {
-		l.clock.sets = clocks[n-1].Milli
+		l.sets = clocks[n-1].Milli
 	}
-	if _, noted := c.errors[l.Key.Name]; noted && l.clock.sets != c.setsThen[l.Key.Name] {
+	if _, noted := c.errors[l.Key.Name]; noted && l.sets != c.setsThen[l.Key.Name] {
 		delete(c.errors, l.Key.Name)
 		c.errorsChanged = true
 	}
@@ -42,8 +42,8 @@ func (c *medianClock) hearSets(l *Link, clocks wire.Clocks) {
 
 // mayMeasure reports whether this replica's clock has the voters' time. Laptops must not lose their say against any other.
 func (c *medianClock) mayMeasure() bool {
-	if c.isVoter() {
-		return agree(c.read(), c.Wall())
+	if c.IsVoter() {
+		return agree(c.CommitTime(), c.Wall())
 	}
 	return agree(c.told, c.ownThen)
 }
@@ -52,13 +52,13 @@ func (c *medianClock) mayMeasure() bool {
 // could follow a pause of the whole machine, which stops both of its clocks and shows only in that no link outlives it.
 func (c *medianClock) measureAll() {
 	checkedAt := time.Duration(-1)
-	for _, l := range c.links.listed {
-		if c.shows(l, c.ownThen) || agree(l.clock.heard[l.Key.Name], c.ownThen) || agree(l.clock.vouched, c.ownThen) {
+	for l := range c.links.Listed.All {
+		if c.shows(l, c.ownThen) || agree(l.heard[l.Key.Name], c.ownThen) || agree(l.vouched, c.ownThen) {
 			checkedAt = max(checkedAt, l.Peer.HeardAt())
 		}
 	}
-	for _, l := range c.links.listed {
-		if c.leaptAt <= l.clock.heardAt && l.clock.heardAt <= checkedAt {
+	for l := range c.links.Listed.All {
+		if c.jumpedAt <= l.heardAt && l.heardAt <= checkedAt {
 			c.measure(l)
 		}
 	}
@@ -75,11 +75,11 @@ func (c *medianClock) measure(l *Link) {
 	case !c.shows(l, c.ownThen) && c.mayMeasure():
 		if len(c.errors) >= clockErrorsKept {
 			maps.DeleteFunc(c.errors, func(name string, _ int64) bool {
-				return c.links.find(func(l *Link) bool { return l.Key.Name == name }) == nil
+				return c.links.Listed.Find(func(l *Link) bool { return l.Key.Name == name }) == nil
 			})
 		}
 		if off := clock.Unix() - c.ownThen.Unix(); off != c.errors[name] {
-			c.errors[name], c.setsThen[name], c.errorsChanged = off, l.clock.sets, true
+			c.errors[name], c.setsThen[name], c.errorsChanged = off, l.sets, true
 		}
 	}
 }

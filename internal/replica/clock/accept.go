@@ -1,4 +1,4 @@
-package replica
+package clock
 
 import (
 	"errors"
@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/link"
 	"emberline/internal/replica/notes"
 )
 
-// A momentClock gives the time at which a replica accepts a write. That decides which hours an edit leaves as
+// An acceptClock gives the time at which a replica accepts a write. That decides which hours an edit leaves as
 // worked, so it must not rest on the replica's own wall clock alone. It goes by the first of these that it has:
 //
 //  1. The agreed time that a voter or the site's server tells.
@@ -22,9 +23,10 @@ import (
 //     Its own is taken to be as slow as it last was, unless it has been seen to be set right.
 //
 // A neighbour's clock counts as agreeing with its own if it differs by its known error; see clockErrors.
-// All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
-type momentClock struct {
+// All its times are those of the moment at which the monotonic clock was at zero, as in a Link.
+type acceptClock struct {
 	*medianClock
+	boot Boot
 
 	last    struct{ zero, own time.Time } // the time as it was last reckoned, and this replica's clock then
 	knownAt time.Duration                 // when it last had the time from 1 or 2; zero if it can't carry that forward from an earlier run
@@ -36,22 +38,16 @@ type momentClock struct {
 	}
 }
 
-// A Boot is a span in which the machine was never off, and so kept time. The zero value is unknown.
-type Boot struct {
-	ID  string
-	Ran time.Duration // how long it had lasted when the monotonic clock was at zero
-}
-
 // alarmingError is how far off a wall clock must be for an alarm.
 const alarmingError = 5 * time.Minute
 
 // zonesApartMax is the most that a wrong zone can make a clock slow. One that is slower has lost its time, and won't stay as slow.
 const zonesApartMax = 26 * time.Hour
 
-// ClockAlarm begins the alarm about a wall clock that is far off.
-const ClockAlarm = "this machine's clock is"
+// AlarmText begins the alarm about a wall clock that is far off.
+const AlarmText = "this machine's clock is"
 
-func (c *momentClock) load() error {
+func (c *acceptClock) load() error {
 	err := notes.Load(c.Tail, notes.Moment, &c.noted)
 	if c.sets = c.noted.Sets; c.noted.Name != c.Self.Name {
 		c.noted.SlowBy = 0
@@ -60,8 +56,8 @@ func (c *momentClock) load() error {
 		c.slowBy = time.Duration(c.noted.SlowBy) * time.Second
 		c.known, c.told = time.Unix(c.noted.Known, 0).Add(-c.Now()), time.Unix(c.noted.Told, 0).Add(-c.Now())
 	}
-	carried := time.Unix(c.noted.BootedAt, 0).Add(c.Boot.Ran)
-	if c.Boot.ID != "" && c.Boot.ID == c.noted.Boot && agree(carried, c.own()) {
+	carried := time.Unix(c.noted.BootedAt, 0).Add(c.boot.Ran)
+	if c.boot.ID != "" && c.boot.ID == c.noted.Boot && agree(carried, c.own()) {
 		c.look()
 		c.told = c.told.Add(carried.Sub(c.known))
 		c.learn(carried)
@@ -69,10 +65,10 @@ func (c *momentClock) load() error {
 	return errors.Join(err, notes.Load(c.Tail, notes.Errors, &c.errors), notes.Load(c.Tail, notes.Sets, &c.setsThen))
 }
 
-// now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
-func (c *momentClock) now() time.Time {
+// AcceptTime returns the time that a write is to record. A wall clock that is nearly right is the most exact, since what links tell comes late.
+func (c *acceptClock) AcceptTime() time.Time {
 	// A voter has too many clocks in reach to weigh them for each write. It does so at each tick, and when one has changed.
-	if c.look(); !c.isVoter() || c.heardNews || c.ownThen.Sub(c.last.own).Abs() > time.Second {
+	if c.look(); !c.IsVoter() || c.heardNews || c.ownThen.Sub(c.last.own).Abs() > time.Second {
 		c.reckonAnew()
 	}
 	wall := c.Wall()
@@ -82,38 +78,38 @@ func (c *momentClock) now() time.Time {
 	return wall
 }
 
-func (c *momentClock) reckonAnew() (zero time.Time, sure bool) {
+func (c *acceptClock) reckonAnew() (zero time.Time, sure bool) {
 	zero, sure = c.reckon()
 	c.last.zero, c.last.own, c.heardNews = zero, c.ownThen, false
 	return zero, sure
 }
 
 // reckon returns the time, and whether it has it from 1, 2 or 3.
-func (c *momentClock) reckon() (zero time.Time, sure bool) {
+func (c *acceptClock) reckon() (zero time.Time, sure bool) {
 	c.look()
 	own := c.ownThen
 	byName := map[string]time.Time{c.Self.Name: own}
 	var told time.Time
 	var vouched []time.Time
-	for _, l := range c.links.listed {
-		// What was heard before a leap may have been carried through a suspend. Only a server doesn't tell a voter again.
-		if c.isVoter() && c.doubts(l) || !c.isVoter() && l.clock.heardAt < c.leaptAt {
+	for l := range c.links.Listed.All {
+		// What was heard before a jump may have been carried through a suspend. Only a server doesn't tell a voter again.
+		if c.IsVoter() && c.doubts(l) || !c.IsVoter() && l.heardAt < c.jumpedAt {
 			continue
 		}
-		maps.Copy(byName, l.clock.heard)
-		if !c.isVoter() && c.shows(l, own) && !agree(byName[l.Key.Name], own) {
+		maps.Copy(byName, l.heard)
+		if !c.IsVoter() && c.shows(l, own) && !agree(byName[l.Key.Name], own) {
 			byName[l.Key.Name] = own
 		}
-		if !l.clock.vouched.IsZero() {
-			vouched = append(vouched, l.clock.vouched)
+		if !l.vouched.IsZero() {
+			vouched = append(vouched, l.vouched)
 		}
-		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.ToVoter()) {
+		if agreed, ok := l.heard[agreedName]; ok && !c.IsVoter() && (told.IsZero() || l.ToVoter()) {
 			told = agreed
 		}
 	}
 	delete(byName, agreedName)
 	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
-	if c.known.IsZero() || c.isVoter() {
+	if c.known.IsZero() || c.IsVoter() {
 		zero, sure = c.fallBack(own)
 	} else {
 		zero, sure = c.fallBack(append(vouched, c.latest(zeros))...)
@@ -127,7 +123,7 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 	return zero, sure
 }
 
-func (c *momentClock) learn(zero time.Time) time.Time {
+func (c *acceptClock) learn(zero time.Time) time.Time {
 	c.known, c.knownAt = zero, max(c.lookedAt, 1)
 	if c.slowBy = zero.Sub(c.ownThen); c.slowBy < alarmingError || c.slowBy > zonesApartMax {
 		c.slowBy = 0
@@ -136,7 +132,7 @@ func (c *momentClock) learn(zero time.Time) time.Time {
 }
 
 // latest returns the last of some sorted clocks. Beside another, this replica's own needs no correcting.
-func (c *momentClock) latest(zeros []time.Time) time.Time {
+func (c *acceptClock) latest(zeros []time.Time) time.Time {
 	if len(zeros) == 1 {
 		return zeros[0].Add(c.slowBy)
 	}
@@ -144,8 +140,8 @@ func (c *momentClock) latest(zeros []time.Time) time.Time {
 }
 
 // fallBack returns the time by 3 or 4, given the times for 4 in their order.
-func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
-	if c.knownAt != 0 && c.knownAt >= c.leaptAt {
+func (c *acceptClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
+	if c.knownAt != 0 && c.knownAt >= c.jumpedAt {
 		return c.known, true
 	}
 	for _, zero := range zeros {
@@ -156,30 +152,29 @@ func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 	return c.known, false
 }
 
-// tick keeps the known time on disk, and tells the time to the links that are due.
-func (c *momentClock) tick(links []*Link, space flush.Space) {
+func (c *acceptClock) tick(links link.List[Link]) {
 	// Two clocks that agree now outweigh two that once did.
-	if c.isVoter() && c.alone() {
-		if zero := c.read().Add(-c.Now()); c.known.Sub(zero) > agreementMax && c.laptopsAt(zero) != nil {
+	if c.IsVoter() && c.alone() {
+		if zero := c.CommitTime().Add(-c.Now()); c.known.Sub(zero) > agreementMax && c.laptopsAt(zero) != nil {
 			c.learn(zero)
 		}
 	}
 	agreed, sure := c.reckonAnew()
 	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
-	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
+	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.IsVoter()
 	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
 	moved := max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery
 	reset := (c.slowBy-time.Duration(c.noted.SlowBy)*time.Second).Abs() > agreementMax || c.sets != c.noted.Sets
 	boot := ""
 	if sure {
-		boot = c.Boot.ID
+		boot = c.boot.ID
 	}
-	if keeps && (moved || reset || boot != c.noted.Boot) && space != flush.Full {
-		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.Boot.Ran).Unix()
+	if keeps && (moved || reset || boot != c.noted.Boot) && c.Disk.Space() != flush.Full {
+		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.boot.Ran).Unix()
 		c.noted.Known, c.noted.Told, c.noted.SlowBy, c.noted.Sets = known.Unix(), told.Unix(), int64(c.slowBy.Seconds()), c.sets
 		notes.Save(c.Tail, notes.Moment, c.noted)
 	}
-	if c.measureAll(); c.errorsChanged && space != flush.Full {
+	if c.measureAll(); c.errorsChanged && c.Disk.Space() != flush.Full {
 		c.errorsChanged = false
 		maps.DeleteFunc(c.setsThen, func(name string, _ int64) bool { return c.errors[name] == 0 })
 		notes.Save(c.Tail, notes.Errors, c.errors)
@@ -191,8 +186,8 @@ func (c *momentClock) tick(links []*Link, space flush.Space) {
 	c.tellAll(links, agreed)
 }
 
-// alarm says how wrong this machine's wall clock is, if it is far off.
-func (c *momentClock) alarm() string {
+// Alarm says how wrong this machine's wall clock is, if it is far off.
+func (c *acceptClock) Alarm() string {
 	looking := *c // a Reporter changes nothing
 	looking.medianClock = new(*c.medianClock)
 	zero, sure := looking.reckon()
@@ -203,7 +198,7 @@ func (c *momentClock) alarm() string {
 		way = "behind"
 	}
 	if !sure && looking.slowBy == 0 && looking.known.Sub(looking.ownThen) < alarmingError {
-		return fmt.Sprintf("%s %v %s another machine's, by which it dates writes; set the wrong one", ClockAlarm, off.Abs().Round(time.Minute), way)
+		return fmt.Sprintf("%s %v %s another machine's, by which it dates writes; set the wrong one", AlarmText, off.Abs().Round(time.Minute), way)
 	}
-	return fmt.Sprintf("%s %v %s the other machines'; set its date, time and zone", ClockAlarm, off.Abs().Round(time.Minute), way)
+	return fmt.Sprintf("%s %v %s the other machines'; set its date, time and zone", AlarmText, off.Abs().Round(time.Minute), way)
 }

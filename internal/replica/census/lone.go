@@ -1,4 +1,4 @@
-package replica
+package census
 
 import (
 	"cmp"
@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
-	"emberline/internal/commit"
+	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
@@ -19,8 +19,8 @@ import (
 //
 // Only a lone replica's own word, or a voter's, adds it. It then stays until it is revoked, since a force must name it.
 type loneCensus struct {
-	*env
-	links       *links
+	*local.Env
+	links       Links
 	revocations *auth.Watch
 
 	entries []*loneEntry // by name
@@ -43,8 +43,8 @@ const (
 	LoneSilentAfter = 20 * time.Second
 )
 
-func loadLoneCensus(e *env, ls *links, revocations *auth.Watch) (*loneCensus, error) {
-	c := &loneCensus{env: e, links: ls, revocations: revocations}
+func loadLoneCensus(e *local.Env, ls Links, revocations *auth.Watch) (*loneCensus, error) {
+	c := &loneCensus{Env: e, links: ls, revocations: revocations}
 	for _, note := range e.Tail.NotesFrom(notes.Lone) {
 		entry := new(loneEntry)
 		if err := notes.Load(e.Tail, note, &entry.censusEntry); err != nil {
@@ -67,7 +67,7 @@ func (c *loneCensus) named(name string) *loneEntry {
 }
 
 func (c *loneCensus) isRevoked(r wire.Report) bool {
-	return c.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(r)})
+	return c.revocations.Barred().Revoked(auth.Key{Credential: r.Credential()})
 }
 
 // live yields those that are not revoked.
@@ -115,7 +115,7 @@ func (c *loneCensus) look(l *Link) {
 	}
 	r := l.report(c.Now())
 	if c.note(r, true) {
-		c.toldAt = -reportEvery
+		c.toldAt = -local.ReportEvery
 	}
 	r.Linked = false
 	c.untold = append(c.untold, r)
@@ -135,8 +135,8 @@ func (c *loneCensus) welcome(l *Link) {
 func (c *loneCensus) tick() {
 	from, now := c.tickAt, c.Now()
 	c.tickAt = now
-	for i := range turnsIn(from, now, loneLinksRound, len(c.links.open)) {
-		c.look(c.links.open[i])
+	for i := range turnsIn(from, now, loneLinksRound, c.links.Open.Len()) {
+		c.look(c.links.Open.At(i))
 	}
 	var revoked []*loneEntry
 	for i := range turnsIn(from, now, censusEveryFar, len(c.entries)) {
@@ -154,11 +154,11 @@ func (c *loneCensus) tick() {
 		c.entries = slices.Delete(c.entries, i, i+1)
 		c.Tail.DropNote(notes.Lone + e.Name)
 	}
-	if len(c.untold) < loneToldMax/2 && now-c.toldAt < reportEvery {
+	if len(c.untold) < loneToldMax/2 && now-c.toldAt < local.ReportEvery {
 		return
 	}
 	for part := range slices.Chunk(c.untold, loneToldMax) {
-		for _, l := range c.links.voters {
+		for l := range c.links.Voters.All {
 			if l.Session.Answered() {
 				l.Session.Send(part)
 			}
@@ -176,33 +176,6 @@ func turnsIn(from, to, round time.Duration, n int) iter.Seq[int] {
 	}
 }
 
-func (h host) KnowsLone() bool {
-	for range h.census.lone.live {
-		return true
-	}
-	return false
-}
-
-func (h host) LoneSites() []commit.Lone {
-	sites := make([]commit.Lone, 0, len(h.census.lone.entries))
-	for e := range h.census.lone.live {
-		sites = append(sites, commit.Lone{Name: e.Name})
-	}
-	for _, l := range h.links.open {
-		i, known := slices.BinarySearchFunc(sites, l.Key.Name, func(s commit.Lone, name string) int { return strings.Compare(s.Name, name) })
-		if !known || !l.Peer.Greeted() || !l.Peer.Lone() {
-			continue
-		}
-		s, status := &sites[i], l.Peer.Status()
-		// One that has failed to deliver is not waited for, and so must be given up.
-		s.Heard, s.Ahead = l.Session.Answered(), max(status.Commit, status.Ahead)
-		if l.mayDeliver() {
-			s.Commit, s.Ahead, s.Based = status.Commit, status.Ahead, l.Session.Offered().Commit > h.db.head()
-		}
-	}
-	return sites
-}
-
 // A LoneSummary is what a voter's status says of the lone replicas that are neither retired nor revoked.
 type LoneSummary struct {
 	Count, Silent int
@@ -212,9 +185,10 @@ type LoneSummary struct {
 
 const firstSilentMax = 5
 
-func (c *loneCensus) summary() (s LoneSummary) {
+// LoneSummary sums them up.
+func (c *Census) LoneSummary() (s LoneSummary) {
 	silentSince := c.Wall().Add(-LoneSilentAfter)
-	for e := range c.live {
+	for e := range c.lone.live {
 		if e.HasRetired() {
 			continue
 		}
@@ -227,3 +201,24 @@ func (c *loneCensus) summary() (s LoneSummary) {
 	}
 	return s
 }
+
+// AllLone yields by name the lone replicas that are not revoked.
+func (c *Census) AllLone(yield func(wire.Report) bool) {
+	now := c.Wall()
+	for e := range c.lone.live {
+		if !yield(e.asOf(now)) {
+			return
+		}
+	}
+}
+
+// Lone returns the lone replica of a name, which is also its site's.
+func (c *Census) Lone(name string) (r wire.Report, known bool) {
+	if e := c.lone.named(name); e != nil {
+		return e.asOf(c.Wall()), true
+	}
+	return r, false
+}
+
+// IsLone reports whether there is one.
+func (c *Census) IsLone(name string) bool { return c.lone.named(name) != nil }

@@ -1,23 +1,21 @@
-package replica
+package census
 
 import (
 	"maps"
 	"slices"
 	"time"
 
-	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
-	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-// contacts is what replicas tell each other only so that they can tell people.
+// contacts are the sites as any voter has last heard from them, but for those of lone replicas.
 type contacts struct {
 	reportedAt time.Duration
-	confirmed  uint64             // how many writes the log had seen at the last confirmation
-	sites      map[string]contact // at a voter
+	sites      map[string]contact
 	savedAt    time.Duration
 }
 
@@ -40,14 +38,13 @@ type savedContact struct {
 }
 
 const (
-	reportEvery = 2 * time.Second
-	sitesMax    = wire.MembersMax // further ones are shown as never heard from
+	sitesMax = wire.MembersMax // further ones are shown as never heard from
 	// The contacts are saved when a site has been silent for darkAfter, and otherwise every contactsSavedEvery.
 	darkAfter          = 10 * time.Second
 	contactsSavedEvery = time.Minute
 )
 
-func (c *contacts) load(e *env) error {
+func (c *contacts) load(e *local.Env) error {
 	var saved map[string]savedContact
 	err := notes.Load(e.Tail, notes.Sites, &saved)
 	for site, s := range saved {
@@ -56,7 +53,7 @@ func (c *contacts) load(e *env) error {
 	return err
 }
 
-func (c *contacts) saveIfDue(e *env, now time.Duration) {
+func (c *contacts) saveIfDue(e *local.Env, now time.Duration) {
 	due := len(c.sites) > 0 && (c.savedAt == 0 || now-c.savedAt >= contactsSavedEvery)
 	for _, last := range c.sites {
 		due = due || !last.saved && now-last.at >= darkAfter
@@ -73,38 +70,20 @@ func (c *contacts) saveIfDue(e *env, now time.Duration) {
 	notes.Save(e.Tail, notes.Sites, saved)
 }
 
-func (c *contacts) report(e *env, db *database, ls *links, router *topology.Router) {
+func (c *contacts) tick(e *local.Env, ls Links) {
 	now := e.Now()
-	if now-c.reportedAt < reportEvery {
+	if now-c.reportedAt < local.ReportEvery {
 		return
 	}
-	if c.reportedAt = now; e.isVoter() {
-		if c.share(ls, now); db.disk.Space() != flush.Full {
-			c.saveIfDue(e, now)
-		}
-	} else if router.Lost() {
-		c.confirmArrivals(db.log, ls)
-	}
-}
-
-// confirmArrivals tells the rest of a camp that is cut off what has arrived here. With a
-// way to the primary there is no need: the commit confirms it.
-func (c *contacts) confirmArrivals(log *bayou.Log, ls *links) {
-	if log.Seen() == c.confirmed {
-		return
-	}
-	c.confirmed = log.Seen()
-	have := wire.Have{Names: antientropy.Tips(log)}
-	for _, l := range ls.greeted() {
-		if !l.Peer.Far() {
-			l.Session.Send(have)
-		}
+	c.reportedAt = now
+	if c.share(ls, now); e.Disk.Space() != flush.Full {
+		c.saveIfDue(e, now)
 	}
 }
 
 // share tells the other voters which sites this one has heard from.
-func (c *contacts) share(ls *links, now time.Duration) {
-	for _, l := range ls.open { // a site may have only laptops, whose links are unlisted
+func (c *contacts) share(ls Links, now time.Duration) {
+	for l := range ls.Open.All { // a site may have only laptops, whose links are unlisted
 		if p := l.Peer; !p.Lone() && l.Session.Answered() {
 			c.note(p.Site, contact{at: p.HeardAt(), commit: p.Status().Commit, waiting: p.Status().Waiting, own: true})
 		}
@@ -115,17 +94,19 @@ func (c *contacts) share(ls *links, now time.Duration) {
 			sites = append(sites, wire.Site{Name: name, Commit: last.commit, Waiting: last.waiting, Ago: now - last.at})
 		}
 	}
-	for _, l := range ls.voters {
+	for l := range ls.Voters.All {
 		if l.InGroup() && len(sites) > 0 {
 			l.Session.Send(sites)
 		}
 	}
 }
 
-func (c *contacts) hear(sites wire.Sites, now time.Duration) {
+// HearSites takes another voter's contacts.
+func (c *Census) HearSites(sites wire.Sites) {
+	now := c.Now()
 	for _, s := range sites {
 		if !s.Server {
-			c.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
+			c.sites.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
 		}
 	}
 }
@@ -140,4 +121,25 @@ func (c *contacts) note(site string, latest contact) {
 	if known && latest.at > old.at || !known && len(c.sites) < sitesMax {
 		c.sites[site] = latest
 	}
+}
+
+// Sites yields the names of the sites that have been heard from, in no order.
+func (c *Census) Sites(yield func(string) bool) { maps.Keys(c.sites.sites)(yield) }
+
+// A SiteStatus is the last that any voter heard from a site.
+type SiteStatus struct {
+	Name    string
+	Heard   bool
+	Silent  time.Duration
+	Lag     bayou.CSN
+	Backlog int
+}
+
+// Site returns a site's status. Its lag counts from the given commit.
+func (c *Census) Site(name string, head bayou.CSN) SiteStatus {
+	last, heard := c.sites.sites[name]
+	if !heard {
+		return SiteStatus{Name: name}
+	}
+	return SiteStatus{Name: name, Heard: true, Silent: c.Now() - last.at, Lag: head - min(last.commit, head), Backlog: int(last.waiting)}
 }

@@ -1,9 +1,10 @@
-package replica
+package clock
 
 import (
 	"time"
 
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
 )
 
@@ -24,7 +25,7 @@ const (
 	clockNotedEvery = 10 * time.Minute
 )
 
-func (c *clusterClock) load(e *env) error {
+func (c *clusterClock) load(e *local.Env) error {
 	err := notes.Load(e.Tail, notes.Clock, &c.noted)
 	c.said, c.at = c.noted, e.Now()
 	return err
@@ -32,26 +33,26 @@ func (c *clusterClock) load(e *env) error {
 
 func (c *clusterClock) read(now time.Duration) time.Time { return time.Unix(c.said, 0).Add(now - c.at) }
 
-// hear takes a beacon's time. In a site that is cut off the beacon may be days old, so there it
+// HearBeacon takes a beacon's time. In a site that is cut off the beacon may be days old, so there it
 // never sets the clock back.
-func (c *clusterClock) hear(said int64, now time.Duration, cutOff bool) {
-	if !cutOff || said > c.read(now).Unix() {
-		c.said, c.at = said, now
+func (c *Clock) HearBeacon(said int64, cutOff bool) {
+	if now := c.Now(); !cutOff || said > c.cluster.read(now).Unix() {
+		c.cluster.said, c.cluster.at = said, now
 	}
 }
 
-func (c *clusterClock) noteIfDue(e *env, space flush.Space) {
+func (c *clusterClock) noteIfDue(e *local.Env) {
 	now := c.read(e.Now())
-	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != flush.Full {
+	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && e.Disk.Space() != flush.Full {
 		c.noted = now.Unix()
 		notes.Save(e.Tail, notes.Clock, c.noted)
 	}
 }
 
 // TokenTime returns the time by which tokens expire here. A voter goes by its own clock.
-func (r Reporter) TokenTime() time.Time {
-	wall, latest := r.Wall(), r.clock.read(r.Now()).Add(wallLeadMax)
-	if r.isVoter() || wall.Before(latest) {
+func (c *Clock) TokenTime() time.Time {
+	wall, latest := c.Wall(), c.cluster.read(c.Now()).Add(wallLeadMax)
+	if c.IsVoter() || wall.Before(latest) {
 		return wall
 	}
 	return latest

@@ -1,17 +1,21 @@
-package replica
+package clock
 
 import (
 	"cmp"
 	"time"
 
+	"emberline/internal/replica/link"
+	"emberline/internal/replica/local"
 	"emberline/internal/wire"
 )
 
 // This file has what replicas tell each other of the time.
 
-// A clockLink is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
+// A Link is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
 // would have shown when this replica's monotonic clock was at zero.
-type clockLink struct {
+type Link struct {
+	*link.Link
+
 	told, toldAgreed time.Time
 	toldAt           time.Duration
 
@@ -25,7 +29,7 @@ type clockLink struct {
 const (
 	// clockJumpMin is the least change of a wall clock that is told at once.
 	clockJumpMin = 2 * time.Second
-	// clockToldEvery is against drift. Voters tell each other every reportEvery.
+	// clockToldEvery is against drift. Voters tell each other every local.ReportEvery.
 	clockToldEvery = 10 * time.Minute
 	// agreedName stands for the agreed time among the clocks that are told. No replica can have it.
 	agreedName = "="
@@ -35,28 +39,28 @@ const (
 )
 
 // tellAll tells the time to each link that is due. The agreed time is zero if there is none.
-func (c *medianClock) tellAll(links []*Link, agreed time.Time) {
-	if c.isVoter() {
-		c.read() // a voter that follows must know the agreed time too
+func (c *medianClock) tellAll(links link.List[Link], agreed time.Time) {
+	if c.IsVoter() {
+		c.CommitTime() // a voter that follows must know the agreed time too
 	}
-	for _, l := range links {
+	for l := range links.All {
 		every, agreed := clockToldEvery, agreed
-		if c.isVoter() && l.ToVoter() {
-			every, agreed = reportEvery, c.agreed
+		if c.IsVoter() && l.ToVoter() {
+			every, agreed = local.ReportEvery, c.agreed
 		}
 		// A far laptop's clock counts for nothing, so it speaks only to be told the time again.
-		if c.Self.Role == wire.Laptop && l.ToVoter() && l.Peer.Far() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
+		if c.Self.Role == wire.Laptop && l.ToVoter() && l.Peer.Far() && (c.jumpedAt <= l.heardAt || l.toldAt > l.heardAt) {
 			continue
 		}
-		changed := c.ownThen.Sub(l.clock.told).Abs() >= clockJumpMin || agreed.Sub(l.clock.toldAgreed).Abs() > agreementMax/2
-		if l.Session.Answered() && (changed || c.lookedAt-l.clock.toldAt >= every) {
+		changed := c.ownThen.Sub(l.told).Abs() >= clockJumpMin || agreed.Sub(l.toldAgreed).Abs() > agreementMax/2
+		if l.Session.Answered() && (changed || c.lookedAt-l.toldAt >= every) {
 			c.tell(l, agreed)
 		}
 	}
 }
 
-// open tells a voter the time ahead of any write, since those may have to wait for it.
-func (c *medianClock) open(l *Link) {
+// Open tells a voter the time ahead of any write, since those may have to wait for it.
+func (c *medianClock) Open(l *Link) {
 	if c.Self.Role == wire.Camp && l.ToVoter() {
 		c.tell(l, time.Time{})
 	}
@@ -65,52 +69,52 @@ func (c *medianClock) open(l *Link) {
 func (c *medianClock) tell(l *Link, agreed time.Time) {
 	c.look()
 	now := c.lookedAt
-	l.clock.told, l.clock.toldAgreed, l.clock.toldAt = c.ownThen, agreed, now
+	l.told, l.toldAgreed, l.toldAt = c.ownThen, agreed, now
 	clocks := wire.Clocks{{Milli: c.ownThen.Add(now).UnixMilli()}}
 	if !agreed.IsZero() {
 		clocks = append(clocks, wire.Clock{Name: agreedName, Milli: agreed.Add(now).UnixMilli()})
 	}
-	if c.isVoter() && l.ToVoter() {
-		for _, server := range c.links.listed {
-			if zero, heard := server.clock.heard[server.Key.Name]; heard && !server.ToVoter() && !c.doubts(server) {
+	if c.IsVoter() && l.ToVoter() {
+		for server := range c.links.Listed.All {
+			if zero, heard := server.heard[server.Key.Name]; heard && !server.ToVoter() && !c.doubts(server) {
 				clocks = append(clocks, wire.Clock{Name: server.Key.Name, Milli: zero.Add(now).UnixMilli()})
 			}
 		}
 	}
-	if !c.isVoter() && c.sets > 0 {
+	if !c.IsVoter() && c.sets > 0 {
 		clocks = append(clocks, wire.Clock{Name: setsName, Milli: c.sets})
 	}
 	l.Session.Send(clocks)
 }
 
-// hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
+// Hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
 // time from its site's server. A voter takes no time from a laptop, since there are many and any may be stolen; see laptopsAt.
-func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
+func (c *medianClock) Hear(l *Link, clocks wire.Clocks) {
 	c.look()
 	c.heardNews, c.kept.good = true, false
 	if c.shows(l, c.ownThen) { // the link has lasted, so any change is at its other end
 		defer c.measure(l)
 	}
 	c.hearSets(l, clocks)
-	if c.isVoter() && l.Key.Role == wire.Laptop {
-		l.clock.told = time.Time{}
+	if c.IsVoter() && l.Key.Role == wire.Laptop {
+		l.told = time.Time{}
 		if len(clocks) > 0 && !l.Peer.Far() {
-			l.clock.laptop, l.clock.heardAt = time.UnixMilli(clocks[0].Milli).Add(-c.Now()), c.Now()
+			l.laptop, l.heardAt = time.UnixMilli(clocks[0].Milli).Add(-c.Now()), c.Now()
 		}
 		return
 	}
-	now, before := c.lookedAt, l.clock.heard
+	now, before := c.lookedAt, l.heard
 	var lateMax time.Duration
 	// A server's first reading leaves with its Hello, and so may be older than its link is at the voter.
-	if now-c.wokeAt < drainMax && (l.Peer.Opened < c.wokeAt || c.isVoter()) {
+	if now-c.wokeAt < drainMax && (l.Peer.Opened < c.wokeAt || c.IsVoter()) {
 		lateMax = now - c.pausedAt
 	}
 	ownServer := c.Self.Role == wire.Laptop && l.Key.Role == wire.Camp && !l.Peer.Far() && !l.Posing()
-	l.clock.heard, l.clock.heardAt, l.clock.vouched = map[string]time.Time{}, now, time.Time{}
-	for _, clock := range clocks[:min(len(clocks), sitesMax)] {
+	l.heard, l.heardAt, l.vouched = map[string]time.Time{}, now, time.Time{}
+	for _, clock := range clocks[:min(len(clocks), wire.MembersMax)] {
 		name, zero := cmp.Or(clock.Name, l.Key.Name), time.UnixMilli(clock.Milli).Add(-now)
 		if name == agreedName {
-			l.clock.vouched = zero
+			l.vouched = zero
 		}
 		if clock.Name != "" && !l.ToVoter() && !(ownServer && name == agreedName) {
 			continue
@@ -120,11 +124,11 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 		if behind > l.Kind.Pace().Silence {
 			behind = min(behind, lateMax)
 		}
-		l.clock.heard[name] = zero.Add(behind)
+		l.heard[name] = zero.Add(behind)
 	}
 	c.noteRival()
-	// A peer whose clock has leapt can't tell that from a suspend, and so needs the time again.
-	if was, known := before[l.Key.Name]; known && !l.ToVoter() && l.clock.heard[l.Key.Name].Sub(was) >= clockJumpMin/2 {
-		l.clock.told = time.Time{}
+	// A peer whose clock has jumped can't tell that from a suspend, and so needs the time again.
+	if was, known := before[l.Key.Name]; known && !l.ToVoter() && l.heard[l.Key.Name].Sub(was) >= clockJumpMin/2 {
+		l.told = time.Time{}
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package clock
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/replica/local"
 )
 
 // A medianClock gives the primary the time of a commit. That is the median of the wall clocks of the voters and camp servers
@@ -16,19 +17,19 @@ import (
 // camp's server speaks again only when its clock has been set, or now and then against drift. Voters pass on what they hear from
 // the servers, since those need not be linked to the primary itself.
 type medianClock struct {
-	*env
-	links       *links
+	*local.Env
+	links       Links
 	revocations *auth.Watch
 
 	lookedAt         time.Duration
 	ownThen          time.Time
 	pausedAt, wokeAt time.Duration // the last pause, in which the monotonic clock ran on
-	leaptAt          time.Duration // when the wall clock last leapt ahead of the monotonic one; zero if it never has
+	jumpedAt         time.Duration // when the wall clock last jumped ahead of the monotonic one; zero if it never has
 
 	// agreed is the last median that a second clock bore out, and ownAgreed is this replica's clock then.
 	// It outlasts the links, so that a clock which was outvoted doesn't win when the others are out of touch.
 	agreed, ownAgreed time.Time
-	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is ahead of the truth only if those were.
+	// known is the last time that acceptClock had from other clocks. It misses sleep and time switched off, so it is ahead of the truth only if those were.
 	known time.Time
 	// told is the last such time that came from a voter.
 	told time.Time
@@ -36,7 +37,7 @@ type medianClock struct {
 	slowBy time.Duration
 	rival  *rivalClock // counts only while no time is agreed
 
-	heardNews bool // a link has told a time since the momentClock last reckoned
+	heardNews bool // a link has told a time since the acceptClock last reckoned
 
 	// kept is the last median. A primary asks for each batch, and the answer changes only with a clock or a link.
 	kept struct {
@@ -64,15 +65,15 @@ func (c *medianClock) own() time.Time { return c.Wall().Round(0).Add(-c.Now()) }
 // look notices what has happened to this replica's own clocks. After a pause, a message can come before the first tick does.
 func (c *medianClock) look() {
 	now, own := c.Now(), c.own()
-	if now-c.lookedAt > planGapMax {
+	if now-c.lookedAt > local.TickGapMax {
 		if c.lookedAt-c.wokeAt >= drainMax {
 			c.pausedAt = c.lookedAt
 		}
 		c.wokeAt = now
 	}
-	set := c.ownThen.Sub(own) > agreementMax // a leap ahead may be only a suspend
+	set := c.ownThen.Sub(own) > agreementMax // a jump ahead may be only a suspend
 	if !c.ownThen.IsZero() && own.Sub(c.ownThen) >= clockJumpMin {
-		c.leaptAt = now
+		c.jumpedAt = now
 		if agree(own, c.ownThen.Add(c.slowBy)) {
 			c.slowBy = 0 // somebody has set it right
 			set = set || own.Sub(c.ownThen) > agreementMax
@@ -87,23 +88,23 @@ func (c *medianClock) look() {
 // doubts reports whether the times that a link has told may have been carried through a suspend, in which the monotonic
 // clock stands still. That looks just like a wall clock that was set ahead, except that links don't outlive it.
 func (c *medianClock) doubts(l *Link) bool {
-	return c.leaptAt != 0 && l.clock.heard != nil && l.Peer.HeardAt() < c.leaptAt+drainMax
+	return c.jumpedAt != 0 && l.heard != nil && l.Peer.HeardAt() < c.jumpedAt+drainMax
 }
 
 func (c *medianClock) doubtsAny() bool {
-	return c.leaptAt != 0 && slices.ContainsFunc(c.links.listed, c.doubts)
+	return c.jumpedAt != 0 && c.links.Listed.Find(c.doubts) != nil
 }
 
-// read returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
+// CommitTime returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
 // has that from another, or else goes by its own clock, so that a lone server can't overrule a lone voter.
-func (c *medianClock) read() time.Time {
+func (c *medianClock) CommitTime() time.Time {
 	own := c.own()
-	if k := c.kept; k.good && k.changes == c.links.changes && own.Sub(k.own).Abs() < time.Millisecond {
+	if k := c.kept; k.good && k.changes == c.links.Changes() && own.Sub(k.own).Abs() < time.Millisecond {
 		return k.median.Add(c.Now())
 	}
 	byName := map[string]time.Time{c.Self.Name: own}
-	for _, l := range c.links.listed {
-		for name, zero := range l.clock.heard {
+	for l := range c.links.Listed.All {
+		for name, zero := range l.heard {
 			if _, known := byName[name]; !known || name == l.Key.Name {
 				byName[name] = zero
 			}
@@ -123,7 +124,7 @@ func (c *medianClock) read() time.Time {
 	}
 	if c.kept.good = borneOut && !c.doubtsAny(); c.kept.good {
 		c.agreed, c.ownAgreed = median, own
-		c.kept.median, c.kept.own, c.kept.changes = median, own, c.links.changes
+		c.kept.median, c.kept.own, c.kept.changes = median, own, c.links.Changes()
 	}
 	return median.Add(c.Now())
 }

@@ -1,4 +1,4 @@
-package replica
+package clock
 
 import (
 	"fmt"
@@ -17,17 +17,17 @@ type rivalClock struct {
 	zero time.Time
 }
 
-// ClocksDiffer begins the reason why a primary waits for a time to be agreed.
-const ClocksDiffer = "commits wait until two clocks agree"
+// DisputeText begins the reason why a primary waits for a time to be agreed.
+const DisputeText = "commits wait until two clocks agree"
 
-// unsure reports whether commits must wait: for a dispute to end, or until the links that outvote this replica's clock have been heard again or lost.
-func (c *medianClock) unsure() bool {
+// Unsure reports whether commits must wait: for a dispute to end, or until the links that outvote this replica's clock have been heard again or lost.
+func (c *medianClock) Unsure() bool {
 	c.look()
 	if c.agreed.IsZero() {
-		c.read()
+		c.CommitTime()
 	}
 	witness, _, _ := c.witnessAgainst()
-	return witness != "" || c.disputer() != nil || c.doubtsAny() && c.Wall().Sub(c.read()) >= clockJumpMin
+	return witness != "" || c.disputer() != nil || c.doubtsAny() && c.Wall().Sub(c.CommitTime()) >= clockJumpMin
 }
 
 // disputer returns a linked voter or server whose clock differs from this one or has yet to be heard, while no two have agreed. Either could be the wrong one.
@@ -35,10 +35,10 @@ func (c *medianClock) disputer() (found *Link) {
 	if !c.agreed.IsZero() {
 		return nil
 	}
-	for _, l := range c.links.listed {
-		if _, passedOn := l.clock.heard[agreedName]; passedOn {
+	for l := range c.links.Listed.All {
+		if _, passedOn := l.heard[agreedName]; passedOn {
 			return nil
-		} else if l.Key.Role != wire.Laptop && !agree(l.clock.heard[l.Key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
+		} else if l.Key.Role != wire.Laptop && !agree(l.heard[l.Key.Name], c.own()) && !agree(l.vouched, c.own()) {
 			found = l
 		}
 	}
@@ -49,20 +49,20 @@ func (c *medianClock) disputer() (found *Link) {
 func (c *medianClock) noteRival() {
 	if l := c.disputer(); l == nil {
 		c.rival = nil
-	} else if zero, heard := l.clock.heard[l.Key.Name]; heard {
+	} else if zero, heard := l.heard[l.Key.Name]; heard {
 		c.rival = &rivalClock{l.Key, zero}
 	}
 }
 
 // alone reports whether no other voter's or server's clock is in reach of this voter.
 func (c *medianClock) alone() bool {
-	return c.links.find(func(l *Link) bool { return l.clock.heard != nil }) == nil
+	return c.links.Listed.Find(func(l *Link) bool { return l.heard != nil }) == nil
 }
 
 // laptopsAt returns the names of the site's laptops whose clocks agree with a time. A laptop may be stolen,
 // so it can only bear a voter's time out or help to make it wait, and never gives it another.
 func (c *medianClock) laptopsAt(zero time.Time) (names []string) {
-	for _, l := range c.links.listed {
+	for l := range c.links.Listed.All {
 		if c.shows(l, zero) {
 			names = append(names, l.Key.Name)
 		}
@@ -77,7 +77,7 @@ func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, adv
 		return "", 0, ""
 	}
 	const setOrLink = "set this one, or if it is right, link a server or a laptop of its site"
-	zero := c.read().Add(-c.Now())
+	zero := c.CommitTime().Add(-c.Now())
 	switch {
 	case c.laptopsAt(zero) != nil:
 		return "", 0, ""
@@ -86,25 +86,25 @@ func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, adv
 	case c.agreed.IsZero() && c.rival != nil && !agree(c.rival.zero, zero) && !c.revocations.Barred().Replica(c.rival.key):
 		return c.rival.key.Name, c.rival.zero.Sub(zero), setOrLink
 	}
-	for _, l := range c.links.listed {
-		if l.clock.laptop.IsZero() || c.known.Sub(l.clock.laptop) > agreementMax {
+	for l := range c.links.Listed.All {
+		if l.laptop.IsZero() || c.known.Sub(l.laptop) > agreementMax {
 			continue
 		}
-		if names := c.laptopsAt(l.clock.laptop); len(names) > 1 || agree(l.clock.laptop, c.agreed) {
-			return l.Key.Name, l.clock.laptop.Sub(zero), "set this one, or if it is right, set the date, time and zone of " + strings.Join(names, " or ")
+		if names := c.laptopsAt(l.laptop); len(names) > 1 || agree(l.laptop, c.agreed) {
+			return l.Key.Name, l.laptop.Sub(zero), "set this one, or if it is right, set the date, time and zone of " + strings.Join(names, " or ")
 		}
 	}
 	return "", 0, ""
 }
 
-// explain says why commits wait for the time, if they do.
-func (c *medianClock) explain() string {
+// Explain says why commits wait for the time, if they do.
+func (c *medianClock) Explain() string {
 	witness, apart, advice := c.witnessAgainst()
-	if l := c.disputer(); l != nil && l.clock.heard != nil {
-		witness, apart, advice = l.Key.Name, l.clock.heard[l.Key.Name].Sub(c.own()), "set the wrong one"
+	if l := c.disputer(); l != nil && l.heard != nil {
+		witness, apart, advice = l.Key.Name, l.heard[l.Key.Name].Sub(c.own()), "set the wrong one"
 	}
 	if witness == "" {
 		return ""
 	}
-	return fmt.Sprintf("%s: those of %s and %s are %v apart; %s", ClocksDiffer, c.Self.Name, witness, apart.Abs().Round(time.Second), advice)
+	return fmt.Sprintf("%s: those of %s and %s are %v apart; %s", DisputeText, c.Self.Name, witness, apart.Abs().Round(time.Second), advice)
 }

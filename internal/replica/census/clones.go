@@ -1,4 +1,4 @@
-package replica
+package census
 
 import (
 	"maps"
@@ -10,10 +10,10 @@ import (
 	"emberline/internal/trust"
 )
 
-// clones notices a key that is in use on two running machines, as after a disk was copied. Each new link
+// Clones notices a key that is in use on two running machines, as after a disk was copied. Each new link
 // of one ends that of the other, which looks like one machine that keeps reconnecting. But every start
 // of a replica has a stream of its own, and a start that has been followed by another never comes back.
-type clones struct {
+type Clones struct {
 	byKey map[trust.KeyID]*starts
 
 	name    string        // of the last clone that was found, or reported by a peer
@@ -34,8 +34,8 @@ const (
 	cloneMemory = time.Minute
 )
 
-// hear takes the stream in a peer's Hello, and reports whether the peer has just been found to be a clone.
-func (c *clones) hear(key auth.Key, stream bayou.Stream, now time.Duration) (found bool) {
+// Hear takes the stream in a peer's Hello, and reports whether the peer has just been found to be a clone.
+func (c *Clones) Hear(key auth.Key, stream bayou.Stream, now time.Duration) (found bool) {
 	maps.DeleteFunc(c.byKey, func(_ trust.KeyID, s *starts) bool { return now-s.at > cloneMemory })
 	s := c.byKey[key.ID]
 	if s == nil {
@@ -55,28 +55,18 @@ func (c *clones) hear(key auth.Key, stream bayou.Stream, now time.Duration) (fou
 	return i >= 0 && s.returns >= returnsMin
 }
 
-// note raises the alarm, and reports whether it is news.
-func (c *clones) note(name string, now time.Duration) bool {
-	news := c.alarm(now) == ""
+// Note raises the alarm, and reports whether it is news.
+func (c *Clones) Note(name string, now time.Duration) bool {
+	news := c.Alarm(now) == ""
 	c.name, c.foundAt = name, now
 	return news
 }
 
-func (c *clones) alarm(now time.Duration) string {
+// Alarm says what an operator is to do, unless no clone has lately been found.
+func (c *Clones) Alarm(now time.Duration) string {
 	if c.foundAt == 0 || now-c.foundAt > cloneMemory {
 		return ""
 	}
 	return "two running machines are both " + c.name + ", as after a disk was copied, and keep ending each other's links. " +
 		"No booking is lost by that. Once one of them has no tentative writes, stop it, and enrol it again under a name of its own"
-}
-
-// watchForClones takes a peer's Hello. The answer to one tells a clone what it is, since its user is the one who can act.
-func (r *Replica) watchForClones(l *Link, stream bayou.Stream, toldCloned bool) {
-	name := r.Self.Name
-	if l.cloned = r.clones.hear(l.Key, stream, r.Now()); l.cloned {
-		name = l.Key.Name
-	}
-	if (l.cloned || toldCloned) && r.clones.note(name, r.Now()) {
-		r.Log.Warn(r.clones.alarm(r.Now()))
-	}
 }
