@@ -171,3 +171,16 @@ func TestANewPrimaryGoesOnAsSoonAsACampWithAHoldIsHeard(t *testing.T) {
 		t.Error("commits still wait")
 	}
 }
+
+// Otherwise voters whose links flap could keep a hold dormant while its camp relies on it.
+func TestNewsThatGoesRoundTheVotersDoesNotPutAHoldOff(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.steward.servers = map[serverID]serverNews{}
+	g.steward.hear(wire.Sites{{Name: "camp", Key: keyOf("camp-server"), Ago: time.Second, Server: true}})
+	for range 35 {
+		echo := g.steward.lastWords(g.now)
+		g.pass(time.Second, nil)
+		g.steward.hear(echo)
+	}
+	g.expectHold(0, true, "36 s after the last word")
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/long"
 )
 
@@ -27,15 +28,29 @@ func (f *field) longestGap(what string, done func() bool) (longest time.Duration
 	return longest
 }
 
+// giveDormantHolds gives each camp a hold, which a primary must have in force before that camp relies on it.
+func (f *field) giveDormantHolds() {
+	for i, camp := range f.camps() {
+		f.requests.sites = append(f.requests.sites, camp.name)
+		hold := client.PutHold{ID: camp.name, Site: camp.name, Resources: []string{resourceID(i)}, Start: epoch, End: epoch.Add(100 * time.Hour), When: client.CutOff}
+		f.submit(f.voters()[0], client.Write{ID: camp.name + ":1", PutResource: f.requests.place(resourceID(i), true)}, client.Write{ID: camp.name + ":2", PutHold: &hold})
+	}
+	f.drain()
+	f.run(5 * time.Second)
+}
+
 func TestARollingRestartBesideDarkCampsStallsCommitsForAtMostTwoSeconds(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for _, twoOffices := range []bool{true, false} {
-		t.Run(fmt.Sprint("two offices: ", twoOffices), func(t *testing.T) {
+	for _, c := range []struct{ twoOffices, holds bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			eachSeed(t, 3, func(t *testing.T, seed uint64) {
-				f := newVoterField(t, seed, twoOffices)
-				if f.roster().TwoOffices() != twoOffices {
+				f := newVoterField(t, seed, c.twoOffices)
+				if f.roster().TwoOffices() != c.twoOffices {
 					t.Fatalf("the roster is %+v", f.roster())
+				}
+				if c.holds {
+					f.giveDormantHolds()
 				}
 				for _, camp := range f.camps() {
 					camp.cut(forever)
