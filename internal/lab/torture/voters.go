@@ -65,19 +65,16 @@ func (a *attack) replace() {
 // endWaitsForCamps does what the voters' status advises while a replacement is under way. The voters that remain may be
 // two offices, and after a crash those must wait for the camps, which the other faults can keep away for the rest of the run.
 func (a *attack) endWaitsForCamps(voters []cluster.Replica, over <-chan struct{}) {
-	var camps []string
-	for _, server := range all("camp")(a) {
-		camps = append(camps, server.Site)
-	}
-	advises := func(r cluster.Replica) bool { return advisesForce(a.line.status(a.ctx, r).Stalled, camps) }
 	commit, since := a.lookout.highest(), time.Now()
 	for sleep(over, pollEvery) {
 		if now := a.lookout.highest(); now > commit {
 			commit, since = now, time.Now()
 		}
-		// A wait that outlasts the faults on the camps' links is left for P7 to find.
-		if time.Since(since) >= forceAfter && a.anyClaimed(camps) && slices.ContainsFunc(voters, advises) {
-			a.force(voters, camps, over)
+		if time.Since(since) < forceAfter {
+			continue
+		}
+		if _, giveUp := a.advisedForce(voters); giveUp != nil {
+			a.force(voters, over)
 			since = time.Now()
 		}
 	}
@@ -85,10 +82,7 @@ func (a *attack) endWaitsForCamps(voters []cluster.Replica, over <-chan struct{}
 
 // force has the voters elect a primary without the camps. That takes longer than the faults leave them alone, so
 // it claims each voter as its fault ends, and keeps them until the replacement is over or forceWait has passed.
-//
-// It gives up only camps, so it is refused unless all those voters are in reach. Their disks are whole, since the
-// replacement counts as a lost one. So it may lose nothing, and the judge excuses nothing for it.
-func (a *attack) force(voters []cluster.Replica, camps []string, over <-chan struct{}) {
+func (a *attack) force(voters []cluster.Replica, over <-chan struct{}) {
 	for _, r := range voters {
 		for !a.claim(r.Name) {
 			if !sleep(over, pollEvery) {
@@ -98,19 +92,38 @@ func (a *attack) force(voters []cluster.Replica, camps []string, over <-chan str
 		defer a.release(r.Name)
 	}
 	for end := time.Now().Add(forceWait); time.Now().Before(end) && sleep(over, pollEvery); {
-		if a.lookout.primary() == "" && a.askGroup(voters[0], http.MethodPost, "/v1/force-election", url.Values{"give_up": {strings.Join(camps, ",")}}, forceWait) {
-			a.log.Info("forced an election", "commit", a.lookout.highest())
+		at, giveUp := a.advisedForce(voters)
+		if giveUp != nil && a.askGroup(at, http.MethodPost, "/v1/force-election", url.Values{"give_up": {strings.Join(giveUp, ",")}}, forceWait) {
+			a.log.Info("forced an election", "given_up", giveUp, "commit", a.lookout.highest())
 			a.forced.Add(1)
 		}
 	}
 }
 
-var forceCommand = regexp.MustCompile("waits until .* camp servers.*`emberline voters force --give-up ([^`]+)`")
+// advisedForce finds a voter that waits for a camp whose link a fault has, and returns the camps that it would give up.
+// Any other wait is left for P7 to find.
+//
+// A force that gives up only camps is refused unless all the voters are in reach. Their disks are whole, since the
+// replacement counts as a lost one. So it may lose nothing, and the judge excuses nothing for it.
+func (a *attack) advisedForce(voters []cluster.Replica) (at cluster.Replica, giveUp []string) {
+	noCamp := func(site string) bool { return len(a.inSite(site, "camp")) == 0 }
+	for _, r := range voters {
+		if awaited, giveUp := readAdvice(a.line.status(a.ctx, r).Stalled); a.anyClaimed(awaited) && !slices.ContainsFunc(giveUp, noCamp) {
+			return r, giveUp
+		}
+	}
+	return at, nil
+}
 
-// advisesForce reports whether a voter says that it waits for the camps, and names a force that gives up nothing else.
-func advisesForce(stalled string, camps []string) bool {
-	command := forceCommand.FindStringSubmatch(stalled)
-	return command != nil && !slices.ContainsFunc(strings.Split(command[1], ","), func(site string) bool { return !slices.Contains(camps, site) })
+var advice = regexp.MustCompile("waits until .* camp servers.* bring back the links to ([^.]+)\\..*`emberline voters force --give-up ([^`]+)`")
+
+// readAdvice returns the camps that a voter says it has not heard since its start, and the sites in the force that it names.
+func readAdvice(stalled string) (awaited, giveUp []string) {
+	found := advice.FindStringSubmatch(stalled)
+	if found == nil {
+		return nil, nil
+	}
+	return strings.Split(found[1], ", "), strings.Split(found[2], ",")
 }
 
 // succeed starts a new machine in the place of a removed voter that is dead, and waits until it has its vote.
