@@ -169,6 +169,8 @@ type Entry struct {
 	MadeAt      time.Time   `json:"made_at,omitzero" doc:"The minute in which an edit was made, if this copy was accepted in another. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
 	Urgent      bool        `json:"urgent,omitzero" doc:"This copy of a book or an amend was sent as urgent. Absent from /v1/results."`
+	Retry       bool        `json:"retry,omitzero" doc:"The client declared this copy to be a retry. Absent from /v1/results."`
+	WaitSeconds uint32      `json:"wait_seconds,omitzero" doc:"How long the client would wait for the final result of a copy that records the answer pending. Absent from /v1/results."`
 	After       []Position  `json:"after,omitempty" doc:"Only in a write that an earlier release accepted: the session's writes that were on their way."`
 	Lines       []Line      `json:"lines,omitempty" doc:"An edit's place among those of its session. In /v1/results only if the write took effect."`
 	Places      []Place     `json:"places,omitempty" doc:"Where the accepting replica had the units that the write wants. A search without near measures from there. Absent from /v1/results."`

@@ -37,6 +37,8 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	}
 	e.Urgent = request.Pressing || request.Urgent && len(request.Needs) > 0
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
+	sending := request.Sending()
+	e.Retry, e.WaitSeconds = sending.Retry, uint32(sending.Wait/time.Second)
 	if request.Made != 0 {
 		e.MadeAt = request.Made.Time()
 	}

@@ -50,6 +50,7 @@ const (
 	tagPending    = 253 // the byte 1
 
 	// These stay among the Attributes.
+	tagSending  = 153 // see sending.go
 	tagVouchers = 249 // only in an old write; see redeem
 	tagPassed   = 251 // see passed.go
 	tagWhose    = 252 // only in an old write: whoseAnother stands for OfAnother

@@ -27,7 +27,7 @@ var fieldLevels = [256]release.Level{
 	tagFor: 3, tagLabels: 3, tagNumber: 3, tagSighted: 3, tagAccepted: 3, tagRest: 3, tagRefusal: 3, tagCode: 3, tagSpelt: 3, tagAgain: 3, tagLines: 3,
 	tagReplaces: 3, tagAnswerOf: 3, tagView: 3, tagOutdated: 3, tagStreams: 3, tagStepsShown: 3, tagStepHints: 3,
 	tagMade: 4, tagRewrite: 4, tagInFull: 4, tagUnsettled: 4,
-	tagKeeping: 4, tagPlaces: 4,
+	tagKeeping: 4, tagPlaces: 4, tagSending: 4,
 	tagOverride: AgencyLevel, tagAtIncident: AgencyLevel, tagAttributes: AgencyLevel,
 }
 

@@ -58,7 +58,7 @@ func decideNext(req *Request, res *schema.Result, level release.Level) {
 
 // addNextHint adds the hint of the next release to a request that is being accepted, if its level is in force.
 func (r *Request) addNextHint(inForce release.Level) {
-	if release.Next && r.Op == Book && r.Attributes == "" && inForce >= fieldLevels[fieldProbed] {
-		r.Attributes = string(schema.AppendAttribute([]byte(r.Attributes), fieldProbed, "hint"))
+	if release.Next && r.Op == Book && inForce >= fieldLevels[fieldProbed] {
+		r.Attributes = schema.WithAttribute(r.Attributes, fieldProbed, "hint")
 	}
 }

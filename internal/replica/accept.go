@@ -44,6 +44,10 @@ type accepted struct {
 	copy    bayou.Name       // the write that stands for it, unless it was known to be committed
 	answer  Result           // which that copy records; it has no ID if that is "pending", or if the operation records none
 	ticket  booking.Ticket   // that the client gave, and then that of the answer
+
+	// unrefused is set for a new crew or incident whose copy records "pending", and no wait. The timesheet takes the crew to act on
+	// it. So a rejection that is final in time is not the answer, and the crew learns of it as it would a moment later.
+	unrefused bool
 }
 
 func (w *accepted) offered() bool { return w.answer.ID != "" }

@@ -52,6 +52,8 @@ func (sv *Service) results(s *session.Session, a *acceptance) (results []Result,
 		if !behind {
 			if results[i], err = sv.resultOf(view, a, &a.writes[i]); err != nil {
 				return nil, false, err
+			} else if w := &a.writes[i]; w.unrefused && results[i].Outcome == schema.Rejected {
+				results[i] = w.pending()
 			}
 		}
 	}

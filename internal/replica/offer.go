@@ -142,6 +142,7 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	}
 	if d.isNew && d.result == "" {
 		d.request.Pend(o.sv.db.log.Tables())
+		d.request.SetSending(o.call.sending())
 		d.isNew = !(prior.own && held != nil && held.Answer().Pending && o.isStillPending(w.id, w.request))
 	}
 	if !recordsAnswer(w.request.Op) && (prior.committed || prior.own) {
@@ -229,6 +230,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 		r.Made = schema.MinuteOf(time.Unix(int64(o.accepted), 0).Add(-o.call.Waited))
 	}
 	r.Follows(o.follows)
+	r.SetSending(o.call.sending())
 	r.DrawSecret(tables, sv.Rand)
 	sv.steward.nameServer(r)
 	if r.HasLines(sv.db.level()) {
@@ -268,6 +270,10 @@ func (sv *Service) mixesClients(c *WriteCall) bool {
 		}
 	}
 	return false
+}
+
+func (c *WriteCall) sending() booking.Sending {
+	return booking.Sending{Retry: c.Retry || c.First != nil, Wait: c.Wait}
 }
 
 // newLine names a line that no session has had.
@@ -365,6 +371,7 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	}
 	added := o.out.add(w.id, body, r.By)
 	o.noteAnswer(r, r.By.Name, added.Name)
+	w.unrefused = r.Answer().Pending && r.Relabels() && o.call.Wait == 0
 	if w.copy = added.Name; d.first {
 		rec, _ := o.sv.describeTentative(o.extend(added, d), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
 		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)

@@ -235,3 +235,31 @@ func TestARowForTheAuditHasNoSecret(t *testing.T) {
 		t.Errorf("of %q a client gets %q", rec.result, row)
 	}
 }
+
+// The timesheet bills a new incident that was answered "pending", and not one that was answered "rejected".
+func TestTheLogSaysWhetherANewIncidentWasRefused(t *testing.T) {
+	relabel := booking.Request{Op: booking.Amend, Booking: "elsewhere", Sets: booking.IncidentPart, Incident: "Pine", Keep: true}
+	for _, wait := range []time.Duration{0, 1500 * time.Millisecond} {
+		g, primary := laptopAfter(t), newTestPrimary()
+		c := callOf(new(Session), Submission{ID: "new", Body: byAdmin(relabel), Retry: true})
+		c.Wait = wait
+		g.call(func() { g.must(g.service.admit(c)) })
+		copied := g.copyOf(c.accepted)
+		if want := (booking.Sending{Retry: true, Wait: wait.Round(time.Second)}); !copied.Shown.Pending || copied.Sending() != want {
+			t.Fatalf("the copy records %+v and %+v", copied.Shown, copied.Sending())
+		}
+
+		// It commits while it is being saved.
+		primary.Accept(putOfT14.Resource.ID, byAdmin(putOfT14), time.Unix(1e9, 0))
+		primary.commitAll()
+		must(primary.Receive(bayou.NewPeer(), []*bayou.Write{new(*g.db.log.Find(c.Copies()[0]))}))
+		g.commit(primary.commitAll()[0])
+		g.pass(time.Minute, nil)
+		if answer := g.answer(c)[0]; answer.Pending != (wait == 0) || wait > 0 && answer.Cause != schema.CauseNotArrived {
+			t.Errorf("with a wait of %v, the answer is %+v", wait, answer)
+		}
+		if again := g.send(new(Session), Submission{ID: "new", Body: byAdmin(relabel)}); again.Cause != schema.CauseNotArrived {
+			t.Errorf("a later retry is answered %+v", again)
+		}
+	}
+}

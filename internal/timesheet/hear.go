@@ -51,7 +51,9 @@ func withRetriesJoined(said []word) []word {
 			default: // it has spoken of the past from the first, and the crew had nothing in between
 				w.slots = without(w.slots, minuteOf(other.answered), minuteOf(w.answered))
 			}
-			w.certain = w.certain && other.certain && other.refused == dawn // nobody knows which answer has reached the crew
+			// Nobody knows which answer has reached the crew, unless all were granted and the log says which came last.
+			tied := other.answered.Equal(w.answered) && !slices.Equal(other.slots, said[i].slots)
+			w.certain = w.certain && other.certain && other.refused == dawn && !tied
 		}
 	}
 	return words

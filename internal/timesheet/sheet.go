@@ -116,6 +116,9 @@ func (t *Sheet) record(id string) *record {
 // wordOf begins a word with when, where and by whom a write was made.
 func (t *Sheet) wordOf(e *client.Entry) word {
 	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), countFrom: t.closed}
+	if e.Retry { // the log has whole seconds, and the first copy may share this one's
+		w.answered = w.answered.Add(time.Second / 2)
+	}
 	if w.from = minuteOf(w.made); e.By != nil {
 		w.write, w.by, w.to = e.Write.ID, e.By.Name, e.By.Name
 	}
@@ -156,6 +159,8 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 		}
 	case w.corrects:
 		b.add(w.giving(result.Slots, false))
+	case shown.Outcome == client.Pending && result.Outcome == client.Rejected && wasAwaited(e):
+		b.add(w.givingNothing(client.Rejected))
 	case shown.Outcome == client.Pending && result.Cause != client.NotChosen:
 		b.takePending(w, t.fleet.firstChoices(needs), result)
 	default:
@@ -167,6 +172,11 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 	} else if e.Answered != nil {
 		b.add(again.givingNothing(e.Answered.Outcome))
 	}
+}
+
+// wasAwaited reports whether a copy committed while its client was waiting for that, and so was answered with its result.
+func wasAwaited(e *client.Entry) bool {
+	return e.CommittedAt.Sub(e.AcceptedAt) < time.Duration(e.WaitSeconds)*time.Second && e.WaitSeconds > 0
 }
 
 // takePending records a write that its replica could not decide. Unless the crew acknowledges a change, nobody knows what it did then.

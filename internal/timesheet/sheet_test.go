@@ -44,13 +44,16 @@ type logged struct {
 	incident          string // if not Cedar
 	crew, owner       string
 	labelsFrom        time.Time
-	bare, undated     bool // the log lacks its request, or its times
+	retry             bool
+	waits             uint32 // seconds
+	bare, undated     bool   // the log lacks its request, or its times
 }
 
 func (l logged) entry(n int) *client.Entry {
 	id, by := cmp.Or(l.booking, "b"), client.Author{Name: cmp.Or(l.by, "e41"), Rights: "crew"}
 	e := &client.Entry{
 		Write: &l.Write, Lines: l.lines, By: &by, Site: cmp.Or(l.site, "camp"), AcceptedAt: oClock(l.made), CommittedAt: oClock(max(l.made, l.committed)),
+		Retry: l.retry, WaitSeconds: l.waits,
 		Shown:  &client.Shown{Outcome: cmp.Or(l.answer, client.Applied), Slots: hours(l.shown)},
 		Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied, Cause: l.cause, Slots: hours(l.holds)},
 	}
@@ -465,5 +468,29 @@ func TestTimeOutOfServiceIsPaidWithAMark(t *testing.T) {
 		"another author's is not overtaken":       {[]logged{known, booked, numbered("hq:2", true, 10, 10, 2), anothers}, "Cedar A6-8, Cedar A8-18 out_of_service"},
 		"lost time keeps its own":                 {[]logged{known, booked, taken, window}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
 		"a twin is another unit":                  {[]logged{known, twin, booked, put("a", false, 9)}, "Cedar A6-18"},
+	})
+}
+
+func TestTheLogSaysWhichAnswerACrewHasHeard(t *testing.T) {
+	darkBook, pine := logged{Write: book, made: 1, committed: 12, shown: "A6-18", holds: "A6-18"}, withID("e41:2", moveTo("Pine"))
+	check(t, 0, map[string]sample{
+		"a rejection for which the crew has waited": {[]logged{
+			{Write: pine, site: "office", made: 9, waits: 30, answer: client.Pending, outcome: client.Rejected}, darkBook,
+		}, "Cedar A6-18"},
+		"one that came after the wait": {[]logged{
+			{Write: pine, site: "creek", made: 9, committed: 10, waits: 30, answer: client.Pending, outcome: client.Rejected}, darkBook,
+		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		"a declared retry in the second of a refusal": {[]logged{
+			{Write: pine, site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected}, darkBook,
+			{Write: pine, retry: true, made: 9, committed: 12, answer: client.Pending, outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		"a declared retry that commits first": {[]logged{
+			{Write: book, retry: true, site: "creek", made: 6, committed: 9, shown: "B6-18", holds: "B9-18"},
+			{Write: book, made: 6, committed: 9, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-18 shown_then_lost, Cedar B6-18"},
+		"two answers in an unknown order": {[]logged{
+			{Write: book, site: "creek", made: 6, committed: 9, shown: "B6-18", holds: "B9-18"},
+			{Write: book, made: 6, committed: 9, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar B6-9 shown_then_lost, Cedar A9-18 shown_then_lost, Cedar B9-18"},
 	})
 }
