@@ -13,6 +13,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/booking/condition"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
@@ -233,7 +234,7 @@ func (rd *reader) listFree(c *call) (any, error) {
 			} else if where != "" {
 				view.Spend(workPerCondition)
 			}
-			return (where == "" || booking.Admits(where, r, distance)) && booking.LimitInWay(view, r.ID, window, now) == nil
+			return (where == "" || condition.Admits(where, r, distance)) && booking.LimitInWay(view, r.ID, window, now) == nil
 		}
 		free, more := cut(view.Free(search, fits, after, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))

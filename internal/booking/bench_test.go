@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
@@ -338,7 +339,11 @@ func BenchmarkCostliest(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var work int
 			for b.Loop() {
-				conditionCache().Purge()
+				b.StopTimer()
+				for i := range 1000 { // these push the write's conditions out of the cache
+					must(b, condition.CheckWhere(fmt.Sprint("lat > ", i)))
+				}
+				b.StartTimer()
 				_, work = new(Rules).Decide(p.Overlay(), p.accept("costly", r))
 			}
 			b.ReportMetric(float64(work), "work")

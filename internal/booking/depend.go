@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking/condition"
 	"emberline/internal/fold"
 	"emberline/internal/release"
 	"emberline/internal/schema"
@@ -241,14 +242,14 @@ func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 }
 
 // addMentioned adds the bookings and the slots that a plan's condition may ask about. A count of units depends on nothing, like a clash.
-func (l *rowList) addMentioned(r state.Reader, condition string) {
-	if condition == "" {
+func (l *rowList) addMentioned(r state.Reader, text string) {
+	if text == "" {
 		return
 	}
-	m := conditionSource{condition, true}.compiled().mentions
-	for _, name := range m.names {
+	m := condition.MentionsOf(text)
+	for _, name := range m.Names {
 		l.addBooking(r, name)
-		for _, w := range m.windows {
+		for _, w := range m.Windows {
 			resource, _ := r.Spelling(name)
 			l.addSlot(r, schema.Slot{Resource: resource, Window: w})
 		}

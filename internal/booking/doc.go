@@ -11,7 +11,7 @@
 //
 // Start at Rules.Decide in rules.go. operation.go lists the operations, each of which is one small
 // type. Books and amends find slots in merge.go and search.go, within the holds of hold.go, and
-// condition.go compiles the CEL conditions of searches. row.go encodes requests.
+// package condition evaluates the CEL conditions of searches and plans. row.go encodes requests.
 // plan.go and the files beside it are for a write with several steps.
 // offer.go is how a replica answers a write, and ticket.go how a retry is decided like its first copy.
 // order.go keeps an author's earlier edit from undoing a later one. tell.go and seen.go record what owners were answered.

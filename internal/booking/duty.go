@@ -79,7 +79,7 @@ func (m *merge) overLimit(slot schema.Slot) bool {
 	d.add(slot.Resource, m.slots...)
 	d.add(slot.Resource, worked...)
 	work := workPerDutyCheck + len(d.times)*len(d.limits)*len(added)/timesPerWork
-	m.charge(work, work)
+	m.Charge(work, work)
 	return d.passed(reach, added...) != nil
 }
 

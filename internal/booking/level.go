@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"emberline/internal/booking/condition"
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -51,7 +52,7 @@ func (r *Request) AgencyField() string {
 	}
 	for i := range r.Needs {
 		for j := range r.Needs[i].Else {
-			if where := r.Needs[i].Else[j].Where; where != "" && conditionFor(where).reads&readsAttributes != 0 {
+			if where := r.Needs[i].Else[j].Where; where != "" && condition.ReadsAttributes(where) {
 				return fmt.Sprintf("%s.needs[%d].else[%d].where", r.Op, i, j)
 			}
 		}

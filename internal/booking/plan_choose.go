@@ -39,7 +39,7 @@ func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, re
 func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (results []schema.Result, work int) {
 	m, count := &rs.merge, len(req.Conditions)
 	defer func() { m.trial = nil }()
-	m.conditions.startWrite()
+	m.conditions.StartWrite()
 	all := WorkMax - overdraftMax - workPerStep*len(req.Steps)
 	left, reserve := all, all/2/count
 	res.Cause = schema.CauseUnmet

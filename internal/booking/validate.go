@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"emberline/internal/booking/condition"
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
@@ -82,8 +83,8 @@ func (r *Request) checkConditions() *FieldError {
 	for n, text := range r.Conditions {
 		if text == "" {
 			continue
-		} else if err := (conditionSource{text, true}).compiled().err; err != nil {
-			return &FieldError{fmt.Sprintf("plan[%d].if", n), err.Error(), ifRemedy}
+		} else if err := condition.CheckIf(text); err != nil {
+			return &FieldError{fmt.Sprintf("plan[%d].if", n), err.Error(), condition.IfRemedy}
 		}
 	}
 	for i := range r.Steps {
@@ -343,4 +344,14 @@ func checkRevocation(r *schema.Revocation) *FieldError {
 		return &FieldError{"issued_before", "is missing", "give the time now, to revoke the tokens so far"}
 	}
 	return checkName("name", r.Name, NameMax)
+}
+
+// CheckWhere returns what is wrong with a condition on a resource, or nil.
+func CheckWhere(text string) *FieldError {
+	if e := checkText("where", text, WhereMax); e != nil {
+		return e
+	} else if err := condition.CheckWhere(text); err != nil {
+		return &FieldError{"where", err.Error(), condition.WhereRemedy}
+	}
+	return nil
 }

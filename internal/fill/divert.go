@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
+	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
@@ -94,7 +95,7 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 				inWay, load = append(inWay, c.Booking), load.without(schema.Window{Start: max(c.Start, q.now), End: c.End})
 			}
 		}
-		if u.allows(load, q.Window) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {
+		if u.allows(load, q.Window) && (q.condition == "" || condition.Admits(q.condition, &u.Resource, distance)) {
 			best, bookings, bestCost, least = u, inWay, cost, distance
 		}
 	}

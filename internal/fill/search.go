@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"emberline/internal/booking"
+	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 )
@@ -115,7 +116,7 @@ func (q *query) nearest(w schema.Window, onlyCovered bool) (best *unit) {
 			}
 			if clash, clashes := u.busy.clash(w); clashes {
 				g.clash = clash
-			} else if u.allows(u.workload, w) && (q.condition == "" || booking.Admits(q.condition, &u.Resource, distance)) {
+			} else if u.allows(u.workload, w) && (q.condition == "" || condition.Admits(q.condition, &u.Resource, distance)) {
 				best, least, band = u, distance, latitudesWithin(distance.Metres())
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"emberline/internal/booking"
+	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 )
@@ -105,7 +105,7 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (w
 	if len(view.Incidents()) < 2 {
 		return nil
 	}
-	speed, ok := booking.NumberIn(unit.Attributes.Get(SpeedAttribute))
+	speed, ok := condition.NumberIn(unit.Attributes.Get(SpeedAttribute))
 	if !ok || speed < 1 {
 		speed = speedDefaultKMH
 	}

@@ -1,4 +1,4 @@
-package booking
+package condition
 
 import (
 	"errors"
@@ -17,17 +17,17 @@ import (
 // few hundred bytes of nested maps or lists would keep it busy for hours.
 
 const (
-	conditionLoopsMax = 2   // nested
-	conditionListsMax = 4   // nested lists, indexes and type(): each makes a type one deeper
-	patternSizeMax    = 200 // instructions in a compiled regular expression
-	unrolledSizeMax   = 10 * patternSizeMax
+	loopsMax        = 2   // nested
+	listsMax        = 4   // nested lists, indexes and type(): each makes a type one deeper
+	patternSizeMax  = 200 // instructions in a compiled regular expression
+	unrolledSizeMax = 10 * patternSizeMax
 )
 
 // A nesting counts what encloses a part of a condition.
 type nesting struct{ loops, lists int }
 
 // inspect refuses what could differ between machines, or has a cost that can't be counted.
-func (c *conditionCosts) inspect(e ast.NavigableExpr, in nesting) error {
+func (c *estimator) inspect(e ast.NavigableExpr, in nesting) error {
 	switch e.Kind() {
 	case ast.MapKind, ast.StructKind:
 		return errors.New("builds a map or a message, whose order isn't fixed")
@@ -47,8 +47,8 @@ func (c *conditionCosts) inspect(e ast.NavigableExpr, in nesting) error {
 			}
 		}
 	}
-	if in.loops > conditionLoopsMax || in.lists > conditionListsMax {
-		return fmt.Errorf("has too much nesting: loops may go %d deep, and lists %d", conditionLoopsMax, conditionListsMax)
+	if in.loops > loopsMax || in.lists > listsMax {
+		return fmt.Errorf("has too much nesting: loops may go %d deep, and lists %d", loopsMax, listsMax)
 	}
 	for _, part := range e.Children() {
 		if err := c.inspect(part, in); err != nil {
@@ -76,7 +76,7 @@ var widePattern = regexp.MustCompile(`\\[pPx]|[^[:ascii:]]`)
 
 var errPatternSize = errors.New("has a pattern that is too complex")
 
-func (c *conditionCosts) inspectPattern(args []ast.Expr) error {
+func (c *estimator) inspectPattern(args []ast.Expr) error {
 	if len(args) == 0 {
 		return nil // the type checker refuses that
 	}

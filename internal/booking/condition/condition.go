@@ -1,4 +1,13 @@
-package booking
+// Package condition compiles and evaluates the CEL conditions that writes carry: the `where` of a search, which is about one
+// resource, and the `if` of a plan's alternative, which asks about the bookings. It is the only code that knows CEL.
+//
+//  1. A condition gives the same answer at the same cost on every machine. So it can have no maps and no times.
+//  2. Compiling is bounded before CEL's type checker runs, and evaluating by costMax. An error counts as false.
+//  3. What is remembered alters no result. A write is charged as if it were the first to ask.
+//  4. The costs decide `too_costly`, so they can change only with the rules level.
+//
+// The rules evaluate through an Evaluator, which charges their budget. Admits is for reads, which have none.
+package condition
 
 import (
 	"errors"
@@ -23,15 +32,18 @@ import (
 
 // Limits on a `where` condition. Costs are in CEL's units, of about one operation each.
 const (
-	conditionCostMax    = 50_000 // as estimated for the largest resource, and on a real candidate, where the search ends beyond it
-	visitsPerUnit       = 8      // of the parts of a condition; see visits
-	conditionDepthMax   = 32
-	conditionsCachedMax = 256
+	costMax       = 50_000 // as estimated for the largest resource, and on a real candidate, where the search ends beyond it
+	visitsPerUnit = 8      // of the parts of a condition; see visits
+	depthMax      = 32
+	cachedMax     = 256
 	// costModel is the revision of CEL's costs. They decide `too_costly`, so another one needs a new rules level.
 	costModel = 1
+	// nameSize is the most bytes in a name, as those costs take it.
+	nameSize = 128
 )
 
-const conditionRemedy = `write a CEL condition on id, kind, tags, lat, lon, in_service, distance_km and attrs.NAME, such as "type1" in tags && attrs.capacity >= 3000`
+// WhereRemedy says how to mend a `where` that CheckWhere refuses.
+const WhereRemedy = `write a CEL condition on id, kind, tags, lat, lon, in_service, distance_km and attrs.NAME, such as "type1" in tags && attrs.capacity >= 3000`
 
 // candidateFields are the variables of a condition. Each may also follow one of
 // candidatePrefixes. Declaring dotted names, not a map, lets the checker catch typos.
@@ -51,14 +63,14 @@ func languageOptions() []cel.EnvOption {
 		cel.StdLib(cel.StdLibSubset(env.NewLibrarySubset().AddExcludedFunctions(mapIndex))),
 		cel.CostModelVersion(costModel),
 		cel.CrossTypeNumericComparisons(true),
-		cel.ParserRecursionLimit(conditionDepthMax),
+		cel.ParserRecursionLimit(depthMax),
 		// A chain of map() can double a value at each link, at no cost that CEL counts.
 		cel.ClearMacros(),
 		cel.Macros(cel.AllMacro, cel.ExistsMacro, cel.ExistsOneMacro, cel.FilterMacro),
 	}
 }
 
-var conditionEnv = sync.OnceValues(func() (*cel.Env, error) {
+var whereEnv = sync.OnceValues(func() (*cel.Env, error) {
 	options := languageOptions()
 	for _, prefix := range candidatePrefixes {
 		for name, typ := range candidateFields {
@@ -68,49 +80,55 @@ var conditionEnv = sync.OnceValues(func() (*cel.Env, error) {
 	return cel.NewCustomEnv(options...)
 })
 
-var conditionCache = sync.OnceValue(func() *lru.Cache[conditionSource, condition] {
-	cache, err := lru.New[conditionSource, condition](conditionsCachedMax)
+var cache = sync.OnceValue(func() *lru.Cache[source, condition] {
+	compiled, err := lru.New[source, condition](cachedMax)
 	if err != nil {
 		panic(err) // only for a size that isn't positive
 	}
-	return cache
+	return compiled
 })
 
 // A condition is a compiled source, or the reason why it doesn't compile.
 type condition struct {
 	program  cel.Program
 	reads    fields
-	least    [TagsMax + 1]int32 // the cost of its visits, by the candidate's number of tags
-	mentions mentions           // only for a plan's
+	least    [schema.TagsMax + 1]int32 // the cost of its visits, by the candidate's number of tags
+	mentions Mentions                  // only for a plan's
 	err      error
 }
 
-// A conditionSource is the `where` of a search, or the `if` of a plan's alternative.
-type conditionSource struct {
+// A source is the `where` of a search, or the `if` of a plan's alternative.
+type source struct {
 	text   string
 	ofPlan bool
 }
 
-func conditionFor(where string) condition { return conditionSource{text: where}.compiled() }
+func whereOf(where string) condition { return source{text: where}.compiled() }
 
-func (s conditionSource) compiled() condition {
-	c, ok := conditionCache().Get(s)
+func (s source) compiled() condition {
+	c, ok := cache().Get(s)
 	if !ok {
 		s.text = strings.Clone(s.text)
 		c.err = c.compile(s)
-		conditionCache().Add(s, c)
+		cache().Add(s, c)
 	}
 	return c
 }
 
+// CheckWhere returns why the `where` of a search can't be used, or nil.
+func CheckWhere(where string) error { return whereOf(where).err }
+
+// ReadsAttributes reports whether a `where` names an attribute.
+func ReadsAttributes(where string) bool { return whereOf(where).reads&readsAttributes != 0 }
+
 // Admits reports whether the `where` of a search is true of a resource at some distance.
 func Admits(where string, r *schema.Resource, distance geo.Distance) bool {
-	admits, _ := conditionFor(where).admits(&candidate{Resource: r, distance: distance})
+	admits, _ := whereOf(where).admits(&candidate{Resource: r, distance: distance})
 	return admits
 }
 
 // admits reports whether the condition is true of c, and what it cost to find out.
-// An error counts as false. A cost above conditionCostMax means that there is no answer.
+// An error counts as false. A cost above costMax means that there is no answer.
 func (cond condition) admits(c *candidate) (bool, int) { return cond.evaluate(c, len(c.Tags)) }
 
 func (cond condition) evaluate(c cel.Activation, tags int) (bool, int) {
@@ -118,15 +136,15 @@ func (cond condition) evaluate(c cel.Activation, tags int) (bool, int) {
 		return false, 0
 	}
 	value, details, err := cond.program.Eval(c)
-	spent := conditionCostMax
+	spent := costMax
 	if actual := details.ActualCost(); actual != nil {
-		spent = int(min(*actual, 2*conditionCostMax))
+		spent = int(min(*actual, 2*costMax))
 	}
 	return err == nil && value == types.True, max(spent, int(cond.least[tags]))
 }
 
-func (cond *condition) compile(s conditionSource) error {
-	makeEnv := conditionEnv
+func (cond *condition) compile(s source) error {
+	makeEnv := whereEnv
 	if s.ofPlan {
 		makeEnv = ifEnv
 	}
@@ -138,7 +156,7 @@ func (cond *condition) compile(s conditionSource) error {
 	if issues.Err() != nil {
 		return compileError(issues)
 	}
-	var costs conditionCosts
+	var costs estimator
 	if err := costs.inspect(ast.NavigateAST(parsed.NativeRep()), nesting{}); err != nil {
 		return err
 	}
@@ -174,12 +192,12 @@ func (cond *condition) compile(s conditionSource) error {
 			length = 0
 		}
 		n, _ := whole.visits(length)
-		cond.least[tags] = int32(min(n/visitsPerUnit, conditionCostMax+1))
+		cond.least[tags] = int32(min(n/visitsPerUnit, costMax+1))
 	}
-	if err != nil || estimate.Max > conditionCostMax || cond.least[TagsMax] > conditionCostMax {
+	if err != nil || estimate.Max > costMax || cond.least[schema.TagsMax] > costMax {
 		return errors.New("could take too long to evaluate")
 	}
-	cond.program, err = language.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(conditionCostMax))
+	cond.program, err = language.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(costMax))
 	return err
 }
 
@@ -187,27 +205,27 @@ func compileError(issues *cel.Issues) error {
 	return fmt.Errorf("doesn't compile: %s", issues.Errors()[0].Message)
 }
 
-// conditionCosts tells CEL what it can't know: how large a resource may be, that a
+// estimator tells CEL what it can't know: how large a resource may be, that a
 // short regular expression may be a long program, and what lists really cost.
-type conditionCosts struct {
+type estimator struct {
 	patternSize int // of the largest in the condition
 }
 
 // EstimateSize implements cost.Estimator.
-func (conditionCosts) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
+func (estimator) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
 	if node.Type().Kind() == types.ListKind {
-		return &cost.SizeEstimate{Max: TagsMax}
+		return &cost.SizeEstimate{Max: schema.TagsMax}
 	}
-	return &cost.SizeEstimate{Max: NameMax}
+	return &cost.SizeEstimate{Max: nameSize}
 }
 
 // EstimateCallCost implements cost.Estimator, with CEL's own figures.
-func (conditionCosts) EstimateCallCost(_, _ string, _ *cost.AstNode, _ []cost.AstNode) *cost.CallEstimate {
+func (estimator) EstimateCallCost(_, _ string, _ *cost.AstNode, _ []cost.AstNode) *cost.CallEstimate {
 	return nil
 }
 
 // CallCost implements cost.ActualCostEstimator. Nil leaves CEL's own figure.
-func (c conditionCosts) CallCost(function, _ string, args []ref.Val, result ref.Val) *uint64 {
+func (c estimator) CallCost(function, _ string, args []ref.Val, result ref.Val) *uint64 {
 	if len(args) == 0 {
 		return nil
 	}

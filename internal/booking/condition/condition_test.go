@@ -1,4 +1,4 @@
-package booking
+package condition
 
 import (
 	"runtime"
@@ -8,16 +8,12 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
 )
 
 func TestConditions(t *testing.T) {
 	r := schema.Resource{ID: "T-14", Kind: "tender", At: geo.PointAt(44.1, -121), Tags: []string{"type1", "foam"}, InService: true}
-	p := newPrimary()
-	p.write(t, "put", Request{Op: Put, By: dispatcher, Resource: r})
-	found, _ := p.Search(state.Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: WithinMaxM}).Next()
-	c := candidate{Resource: &r, distance: found.Distance}
-	for source, want := range map[string]bool{
+	c := candidate{Resource: &r, distance: geo.PointAt(44, -121).Vector().DistanceTo(r.At.Vector())}
+	for text, want := range map[string]bool{
 		`"type1" in tags && kind == "tender" && in_service`:                  true,
 		`resource.lat > 44 && candidate.lon == -121.0`:                       true,
 		`distance_km == 11.119`:                                              true,
@@ -30,16 +26,18 @@ func TestConditions(t *testing.T) {
 		`tags[2] == "x"`:               false,
 		`!(1 / (size(tags) - 2) == 0)`: false,
 	} {
-		cond := conditionFor(source)
-		must(t, cond.err)
+		cond := whereOf(text)
+		if cond.err != nil {
+			t.Fatal(cond.err)
+		}
 		if got, _ := cond.admits(&c); got != want {
-			t.Errorf("%s: got %v", source, got)
+			t.Errorf("%s: got %v", text, got)
 		}
 	}
 }
 
 func TestRefusedConditions(t *testing.T) {
-	for source, problem := range map[string]string{
+	for text, problem := range map[string]string{
 		`lat >`:                    "compile",
 		`resource.colour == "red"`: "compile",
 		`lat + 1.0`:                "not true or false",
@@ -61,8 +59,8 @@ func TestRefusedConditions(t *testing.T) {
 		`tags.all(a, tags.all(b, (a + b).contains(b + a)))`:          "too long",
 		strings.Repeat("(", 100) + "true" + strings.Repeat(")", 100): "compile",
 	} {
-		if err := conditionFor(source).err; err == nil || !strings.Contains(err.Error(), problem) {
-			t.Errorf("%s: got %v, want %q", source, err, problem)
+		if err := whereOf(text).err; err == nil || !strings.Contains(err.Error(), problem) {
+			t.Errorf("%s: got %v, want %q", text, err, problem)
 		}
 	}
 }
@@ -74,41 +72,41 @@ func TestCompilingIsBounded(t *testing.T) {
 	list := func(depth int, item string) string {
 		return strings.Repeat("[", depth) + item + strings.Repeat("]", depth)
 	}
-	for _, source := range []string{
+	for _, text := range []string{
 		"[1].all(a," + strings.Repeat("[{{a:a}:{a:a}}].all(a,", 7) + "true" + strings.Repeat(")", 8),
 		"[1].all(a," + strings.Repeat("[[[[[a]]]]].all(a,", 22) + "true" + strings.Repeat(")", 23),
 		list(29, "1") + ".all(a," + list(28, "a") + ".all(b,[" + strings.Repeat("b,", 150) + "b]==[]))",
-		list(conditionListsMax, "1") + ".all(a," + list(conditionListsMax, "a") + ".all(b,[" + strings.Repeat("b,", 200) + "b]==[]))",
+		list(listsMax, "1") + ".all(a," + list(listsMax, "a") + ".all(b,[" + strings.Repeat("b,", 200) + "b]==[]))",
 		`id.matches("(` + strings.Repeat("a", 480) + `){1000}")`,
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_ = new(condition).compile(conditionSource{text: source})
+		_ = new(condition).compile(source{text: text})
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > bytesMax {
-			t.Errorf("%s: took %d MB to compile", source, used>>20)
+			t.Errorf("%s: took %d MB to compile", text, used>>20)
 		}
 	}
 }
 
 func TestListsAreChargedByTheItem(t *testing.T) {
-	c := candidate{Resource: &schema.Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
-	for source, items := range map[string]int{
-		`tags == tags`:                 TagsMax,
-		`size(tags + tags + tags) > 0`: 5 * TagsMax,
-		`tags.filter(t, true) == tags`: TagsMax,
+	c := candidate{Resource: &schema.Resource{Tags: slices.Repeat([]string{"foam"}, schema.TagsMax)}}
+	for text, items := range map[string]int{
+		`tags == tags`:                 schema.TagsMax,
+		`size(tags + tags + tags) > 0`: 5 * schema.TagsMax,
+		`tags.filter(t, true) == tags`: schema.TagsMax,
 	} {
-		if ok, cost := conditionFor(source).admits(&c); !ok || cost < items {
-			t.Errorf("%s: got %v for %d, want true for at least %d", source, ok, cost, items)
+		if ok, cost := whereOf(text).admits(&c); !ok || cost < items {
+			t.Errorf("%s: got %v for %d, want true for at least %d", text, ok, cost, items)
 		}
 	}
 }
 
 // If this fails after an upgrade of CEL, results would change. Mend the costs, not the figures.
 func TestTheCostsOfConditionsNeverChange(t *testing.T) {
-	long := strings.Repeat("ab", NameMax/2)
-	c := candidate{Resource: &schema.Resource{ID: long, Kind: "tender", Tags: slices.Repeat([]string{long}, TagsMax), InService: true}}
-	for source, want := range map[string]int{
+	long := strings.Repeat("ab", nameSize/2)
+	c := candidate{Resource: &schema.Resource{ID: long, Kind: "tender", Tags: slices.Repeat([]string{long}, schema.TagsMax), InService: true}}
+	for text, want := range map[string]int{
 		`in_service && lat < 44.5 || kind == "dozer"`:                       3,
 		`"foam" in tags || id in ["T-15", "T-16"]`:                          34,
 		`id.contains(id + "x") || id.startsWith(kind) || id.endsWith(kind)`: 187,
@@ -118,10 +116,12 @@ func TestTheCostsOfConditionsNeverChange(t *testing.T) {
 		`size(tags.filter(t, bytes(t) == bytes(id)) + tags) > 0`:            2326,
 		`(lat > 0 ? [id] : tags)[0] == string(int(distance_km))`:            7,
 	} {
-		cond := conditionFor(source)
-		must(t, cond.err)
+		cond := whereOf(text)
+		if cond.err != nil {
+			t.Fatal(cond.err)
+		}
 		if _, got := cond.admits(&c); got != want {
-			t.Errorf("%s costs %d, not %d", source, got, want)
+			t.Errorf("%s costs %d, not %d", text, got, want)
 		}
 	}
 }
@@ -130,12 +130,12 @@ func FuzzCondition(f *testing.F) {
 	f.Add(`tags.exists(t, t.matches("^ty")) && distance_km < 5`)
 	f.Add(`tags[int(lat)] == string(bytes(id))`)
 	r := schema.Resource{ID: "T-14", Kind: "tender", At: geo.PointAt(44, -121), Tags: []string{"type1"}, InService: true}
-	f.Fuzz(func(t *testing.T, source string) {
-		if len(source) > WhereMax {
+	f.Fuzz(func(t *testing.T, text string) {
+		if len(text) > 512 { // booking.WhereMax
 			t.Skip()
 		}
-		admitted, cost := conditionFor(source).admits(&candidate{Resource: &r})
-		again, costAgain := conditionFor(source).admits(&candidate{Resource: &r})
+		admitted, cost := whereOf(text).admits(&candidate{Resource: &r})
+		again, costAgain := whereOf(text).admits(&candidate{Resource: &r})
 		if admitted != again || cost != costAgain {
 			t.Fatalf("got %v for %d, then %v for %d", admitted, cost, again, costAgain)
 		}
