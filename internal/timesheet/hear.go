@@ -130,6 +130,10 @@ func (s *story) hear(w word) {
 			}
 		}
 	}
+	if told := w; w.acknowledges && w.gives != only(theSlots) { // its labels count even if its slots are no news
+		told.gives, told.slots, told.acknowledges = w.gives&^only(theSlots), nil, false
+		s.words, w.gives = append(s.words, told), only(theSlots)
+	}
 	shows := func(r row) bool {
 		return minuteOf(r.committed) <= now && r.labels[owner] == w.to && slices.Equal(r.slots, w.slots)
 	}

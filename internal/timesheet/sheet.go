@@ -313,8 +313,25 @@ func (t *Sheet) takeMarks(e *client.Entry) {
 		for _, s := range mark.Slots {
 			w.slots = append(w.slots, slot{s.Resource, minuteOf(s.Start.Time()), minuteOf(s.End.Time())})
 		}
-		t.record(mark.Booking).add(w)
+		b := t.record(mark.Booking)
+		if r := b.rowLabelled(mark.Labelled); r != nil {
+			w.set(crew, r.labels[crew])
+			w.set(incident, r.labels[incident])
+		}
+		b.add(w)
 	}
+}
+
+// rowLabelled returns a row whose labels have a sum, or nil. A change gives that sum if it tells of labels that are not yet final,
+// as when a new incident was refused. The sum also covers the id of the write that gave the note.
+func (b *record) rowLabelled(sum uint32) *row {
+	for i := len(b.rows) - 1; i >= 0 && sum != 0; i-- {
+		l := schema.Labels{Crew: b.rows[i].labels[crew], Incident: b.rows[i].labels[incident]}
+		if slices.ContainsFunc(b.said, func(w word) bool { return (&schema.Row{Labels: l, Noted: w.write}).LabelSum() == sum }) {
+			return &b.rows[i]
+		}
+	}
+	return nil
 }
 
 // takeRow records how a commit has left a booking.

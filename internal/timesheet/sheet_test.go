@@ -81,6 +81,9 @@ func (l logged) entry(n int) *client.Entry {
 		l.Release = &client.Release{Booking: id, At: l.Release.At}
 	case l.Seen != nil:
 		mark := changes.Mark{Booking: id, Owner: schema.NameHash(cmp.Or(l.owner, "e41"))}
+		if l.incident != "" {
+			mark.Labelled = (&schema.Row{Labels: schema.Labels{Incident: l.incident}, Noted: id}).LabelSum()
+		}
 		for _, s := range hours(l.shown) {
 			mark.Slots = append(mark.Slots, schema.Slot{Resource: s.Resource, Window: schema.Window{Start: schema.MinuteOf(s.Start), End: schema.MinuteOf(s.End)}})
 		}
@@ -484,6 +487,10 @@ func TestTheLogSaysWhichAnswerACrewHasHeard(t *testing.T) {
 			{Write: pine, site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected}, darkBook,
 			{Write: pine, retry: true, made: 9, committed: 12, answer: client.Pending, outcome: client.Duplicate},
 		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		"an acknowledged change that shows the old incident": {[]logged{
+			booked, {Write: pine, made: 9, committed: 12, answer: client.Pending, outcome: client.Rejected},
+			{Write: seen, shown: "A6-18", incident: "Cedar", made: 10, committed: 12},
+		}, "Cedar A6-9, Cedar A10-18, Pine A9-10"},
 		"a declared retry that commits first": {[]logged{
 			{Write: book, retry: true, site: "creek", made: 6, committed: 9, shown: "B6-18", holds: "B9-18"},
 			{Write: book, made: 6, committed: 9, shown: "A6-18", outcome: client.Duplicate},
