@@ -275,6 +275,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [what-a-member-can-still-do](what-a-member-can-still-do.md): the open threats, and the fixes that were weighed.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [stories](stories.md): the property test of the timesheet and of requests, whose judge knows only what the crews were told.
+- [which-answer-was-heard](which-answer-was-heard.md): a copy records a declared retry and a wait, so that the timesheet need not guess.
 - [three-alarms](three-alarms.md): a missed change, a silent stream and an unlisted request, provoked again without their records.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [where-the-time-goes](where-the-time-goes.md): 58 camps on 64 machines, phase by phase beside the limit, and why the last were last.

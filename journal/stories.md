@@ -104,7 +104,7 @@ Those 50,000 then had two faults and 224 differences (0.45%). Both faults were a
 | 6037875 | The timesheet paid the first copy's unit, where the crew went by its retry's. A ticket gives both copies one time of making, so their commits had ordered them. Mended: their answers now do. |
 | 6016887 | A dispatcher's amend was refused at the office and `pending` in the camp, where the crew then heard of it. The timesheet pays the committed row and lists the other unit. We take that for the limit of two answers, which the judge knows only for a crew's own writes. |
 
-The first 16,000 of those had 66 differences after that fix, and 68 before it. One was a new fault, 6006302, which is [open](../docs/known-issues.md#hours-go-to-the-wrong-incident). A log written by hand shows it with and without the fix, so chance in the timing had hidden it.
+The first 16,000 of those had 66 differences after that fix, and 68 before it. One was a new fault, 6006302, which is [since mended](which-answer-was-heard.md). A log written by hand shows it with and without the fix, so chance in the timing had hidden it.
 
 A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 104. We did not add one after seeing the figure.
 
