@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -79,16 +80,21 @@ func (r *Recorder) save(file io.Writer) error {
 // Now reads the record's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 
-// Add appends e and sets its time. Doing both under one lock keeps the record in order of time.
+// Add appends e and sets its time. Doing both under one lock keeps the record in order of time. It encodes e
+// before that, since thousands of clients would otherwise queue for the lock, and their answers seem late.
 func (r *Recorder) Add(e Event) {
+	const opening = `{"at":`
+	e.At = 0
+	line, err := json.Marshal(e)
+	rest := bytes.TrimPrefix(line, []byte(opening+"0"))
+
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for r.waiting.Len() > waitingBytesMax && !r.ended {
 		r.moved.Wait()
 	}
-	e.At = r.Now()
-	if r.err == nil {
-		r.err = json.NewEncoder(r.waiting).Encode(e)
+	if r.err = cmp.Or(r.err, err); r.err == nil {
+		fmt.Fprintf(r.waiting, "%s%d%s\n", opening, r.Now(), rest)
 	}
 	r.moved.Broadcast()
 }
