@@ -24,7 +24,6 @@ var blockCRC = crc32.MakeTable(crc32.Castagnoli)
 // not known, so some are wrong guesses. Those do no harm, since every record has a checksum of its own.
 func mendedBlocks(file []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		distances := sync.OnceValue(flipDistances)
 		starts := []int{0}
 		for at := range occurrences(file, blockSignature) {
 			starts = append(starts, at-blockSignatureAt)
@@ -39,7 +38,7 @@ func mendedBlocks(file []byte) iter.Seq[[]byte] {
 			}
 			next = start + 1
 			for length, change := range blockEnds(file[start:]) {
-				if distance, ok := distances()[change]; ok && distance < 8*length {
+				if distance, ok := flipDistances()[change]; ok && distance < 8*length {
 					block, bit := slices.Clone(file[start:start+length]), 8*length-1-distance
 					if block[bit/8] ^= 1 << (bit % 8); !yield(block) {
 						return
@@ -74,12 +73,12 @@ func blockEnds(data []byte) iter.Seq2[int, uint32] {
 	}
 }
 
-// flipDistances maps the change of a CRC to the number of bits that follow the flipped one.
-func flipDistances() map[uint32]int {
+// flipDistances maps the change of a CRC to the number of bits that follow the flipped one. It takes a tenth of a second to make.
+var flipDistances = sync.OnceValue(func() map[uint32]int {
 	distances, change := make(map[uint32]int, 8*mendedBytesMax), uint32(1)
 	for distance := range 8 * mendedBytesMax {
 		change = change>>1 ^ crc32.Castagnoli*(change&1)
 		distances[change] = distance
 	}
 	return distances
-}
+})
