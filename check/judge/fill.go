@@ -142,7 +142,12 @@ func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) boo
 		}
 		sheltered = sheltered || h.InForce && own && asShown && h.Contains(slot.Window)
 	}
-	return (sheltered || !slices.ContainsFunc(d.outagesOf(slot), (*outage).live)) && len(d.blockers(slot)) == 0 && !d.overLimit(slot, taken)
+	if !sheltered && slices.ContainsFunc(d.outagesOf(slot), (*outage).live) || len(d.blockers(slot)) > 0 {
+		return false
+	}
+	over := d.overLimit(slot, taken)
+	d.wantedOverLimit = d.wantedOverLimit || over && (slot.Choice == 0 || slices.ContainsFunc(d.needs, func(n record.Need) bool { return n.Resource == "" }))
+	return !over
 }
 
 func (d *ruling) blockers(slot record.Slot) []*line {

@@ -94,7 +94,7 @@ func (l liar) alterChange(forgettable bool) {
 func (l liar) fitsOnePage(owner string) bool { return len(l.books[owner]) < 1000 }
 
 // listAgain puts a final change that its owner has acknowledged into its next list, though nothing has happened to it but, perhaps, the end of an outage.
-func (l liar) listAgain(outageEnded bool) {
+func (l liar) listAgain(outageEnded, wasTold bool) {
 	lists := map[string][]*record.Call{} // By owner: those that it has read itself.
 	for _, c := range l.Calls {
 		if complete(c, record.GetChanges) && c.Final && c.Client == c.ID && !c.Forgotten {
@@ -111,6 +111,8 @@ func (l liar) listAgain(outageEnded bool) {
 		return slices.IndexFunc(lists[read.ID], func(list *record.Call) bool {
 			between := span{l.bounds[read].from + 1, l.bounds[list].to}
 			return list.Begin > acks[i].seen.sent() && l.quiet(change.Booking, list) &&
+				wasTold == slices.ContainsFunc(l.tolds[change.Booking], func(t toldChange) bool { return t.sent() < list.End }) &&
+				!slices.ContainsFunc(l.tolds[change.Booking], func(t toldChange) bool { return !record.SameSlots(t.change.Now, change.Now) }) &&
 				!slices.ContainsFunc(l.history(change.Booking, list), func(r *request) bool { return r != acks[i].seen && r.sends[len(r.sends)-1].Begin > read.Begin }) &&
 				!slices.ContainsFunc(outages, func(o *outage) bool { return between.has(o.from) }) &&
 				slices.ContainsFunc(outages, func(o *outage) bool { return between.has(o.to) }) == outageEnded
@@ -194,11 +196,13 @@ var liesOfChanges = []lie{
 			return list.Crew == "" && len(change.Now) == 0 && slices.ContainsFunc(change.Was, func(s record.Slot) bool { return s.Overlaps(list.During) })
 		})
 	}},
-	{"an acknowledged change stays in the list", onlyChanges, func(l liar) { l.listAgain(false) }},
-	{"an acknowledged outage is listed again when another ends", outageEnds, func(l liar) { l.listAgain(true) }},
+	{"an acknowledged change stays in the list", onlyChanges, func(l liar) { l.listAgain(false, false) }},
+	{"a change that was told stays in the list once it is acknowledged", onlyChanges, func(l liar) { l.listAgain(false, true) }},
+	{"an acknowledged outage is listed again when another ends", outageEnds, func(l liar) { l.listAgain(true, false) }},
 	{"a crew's own amend is listed", onlyChanges, func(l liar) {
 		list, i := placeIn(l, record.GetChanges, func(c *record.Call) []*request { return l.books[c.ID] }, func(list *record.Call, book *request) bool {
-			if !l.settled(list) || book.author != list.ID || book.rights != "crew" || len(l.about[book.ID]) != 2 || len(l.history(book.ID, list)) != 2 || !l.quiet(book.ID, list) {
+			if !l.settled(list) || book.author != list.ID || book.rights != "crew" || len(l.about[book.ID]) != 2 || len(l.history(book.ID, list)) != 2 || !l.quiet(book.ID, list) ||
+				l.toldOtherwise(book, list, 0) {
 				return false
 			}
 			r := l.about[book.ID][1] // It was answered in a view that had every copy of the book.

@@ -133,11 +133,11 @@ func (d *ruling) overLimit(slot record.Slot, taken []record.Slot) bool {
 	return d.uses(limitRules, true) && d.excuse(d.entry, slot, held) == ""
 }
 
-// overLimitWithHoldsOpen says whether a refused write would meet a limit if its own site's holds were open to it.
+// overLimitWithHoldsOpen says whether a refused write would meet a limit with a unit that it wanted, if its own site's holds were open to it.
 func (d *ruling) overLimitWithHoldsOpen() bool {
 	open := *d
-	open.holdsOpen, open.rules = true, nil
-	return !d.tookEffect() && d.among(open.fill()) && slices.Contains(open.rules, limitRules)
+	open.holdsOpen, open.rules, open.wantedOverLimit = true, nil, false
+	return !d.tookEffect() && d.among(open.fill()) && open.wantedOverLimit
 }
 
 // judgeDuty sees that no commit has added time beyond a limit without an excuse. It goes only by the slots before and after.

@@ -42,8 +42,8 @@ func (c changes) steady(t telling) []record.Change {
 	return slices.DeleteFunc(slices.Clone(t.before.Changes), func(change record.Change) bool {
 		return c.world.outagesOf(change.Now...) != nil || slices.ContainsFunc(c.history(change.Booking, t.after), func(r *request) bool {
 			return !c.whole(r) || last(r.entries).Commit > c.bounds[t.before].from
-		}) || slices.ContainsFunc(c.tolds[change.Booking], func(o *request) bool {
-			return o != t.request && o.sent() < t.after.End && (o.first() == nil || o.first().Commit > c.bounds[t.before].from)
+		}) || slices.ContainsFunc(c.tolds[change.Booking], func(o toldChange) bool {
+			return o.request != t.request && o.sent() < t.after.End && (o.first() == nil || o.first().Commit > c.bounds[t.before].from)
 		})
 	})
 }
