@@ -107,6 +107,13 @@ func TestPriorityOrdersTheListsAndSuggestsADivert(t *testing.T) {
 	far := must(s.Submit(t.Context(), at("Cedar", book("far:2", "T-2", 32, 34)), final)).Warnings
 	same(t, []any{far[0].Kind, far[0].Bookings}, []any{"too_far", []string{"far:1", "far:2"}})
 	same(t, must(s.Warnings(t.Context(), hour(24), time.Time{})).Warnings, far)
+
+	// The check of the OpenAPI document lets this route answer 400, which is only for a window that is empty.
+	from, to := "from="+hour(24).Format(time.RFC3339), "to="+hour(48).Format(time.RFC3339)
+	for _, query := range []string{"", from, to, from + "&" + to, "to=2001-01-01T00:00:00Z", "kind=too_far", "kind=over_limit", "limit=1", "view=committed"} {
+		same(t, []any{query, s.raw("GET /v1/warnings?"+query, "").StatusCode}, []any{query, http.StatusOK})
+	}
+	s.raw("GET /v1/warnings?"+from+"&to="+hour(24).Format(time.RFC3339), "").want(t, http.StatusBadRequest, "to")
 }
 
 func TestAPlaceThatTheCrewNamedComesBeforeItsIncident(t *testing.T) {

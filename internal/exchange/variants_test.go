@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -32,8 +33,9 @@ func features(properties ...string) string {
 func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(with(",", "\t", "\n", "\r\n"))
 	for name, c := range map[string]struct {
-		file    string
-		ignored []string // and then the attributes
+		file       string
+		ignored    []string
+		attributes string // their names, and those of each row
 	}{
 		"semicolons and decimal commas": {file: with(",", ";", ".", ",", "type1;4x4", `"type1;4x4"`)},
 		"tabs":                          {file: with(",", "\t")},
@@ -49,25 +51,29 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 		"tags as GDAL lists them":       {file: with("type1;4x4", `"(2:type1,4x4)"`)},
 		"ones with decimals":            {file: with("yes", "1.0", "no", "0.0")},
 		"ticks":                         {file: with("yes", "✔\ufe0f", "no", "✗")},
-		"rows without their empty ends": {with("in_service", "in_service,Plate"), []string{"plate"}},
+		"rows without their empty ends": {file: with("in_service", "in_service,Plate"), attributes: "[plate] map[plate:] map[plate:]"},
 		"coordinates in quotes": {file: strings.Replace(features(`"id": "T-14", "kind": "tender", "tags": "type1;4x4", "in_service": 1.0`,
 			`"id": "Camión 2", "kind": "tender", "tags": "", "in_service": 0.0`), "[-121.25, 44.5]", `["-121.25", "44.5"]`, 1)},
 		"a status":              {file: with("in_service", "Status", "yes", "Available", "no", "Out of service")},
 		"the opposite question": {file: with("in_service", "Out of service", "yes", "N", "no", "Y")},
-		"a title":               {"sep=,\nFleet, 5\" hoses\n\n" + cleanCSV, []string{"line 1, above the header", "line 2, above the header"}},
+		"a title":               {file: "sep=,\nFleet, 5\" hoses\n\n" + cleanCSV, ignored: []string{"line 1, above the header", "line 2, above the header"}},
 		"more columns": {
 			with("in_service", "in_service,Status,", "yes", "yes,assigned,", "no", "no,,x"),
-			[]string{"column 8, which has no heading", "status"},
+			[]string{"column 8, which has no heading"},
+			"[status] map[status:assigned] map[status:]",
 		},
 		"a GIS's features": {
 			features(`"OBJECTID": 1, "ID": "T-14", "Kind": "tender", "Tags": "type1, 4x4", "IN_SERVICE": 1`,
 				`"OBJECTID": 2, "ID": "Camión 2", "Kind": " tender ", "Tags": [], "In_Service": "No"`),
-			[]string{"objectid"},
+			nil,
+			"[objectid] map[objectid:1] map[objectid:2]",
 		},
 	} {
 		got, err := readAlone(strings.NewReader(c.file), nil)
-		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line", "Attributes")); err != nil || diff != "" || !slices.Equal(append(got.Ignored, got.Attributes...), c.ignored) {
+		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line", "Attributes")); err != nil || diff != "" || !slices.Equal(got.Ignored, c.ignored) {
 			t.Errorf("%s: %v, and %q is ignored\n%s", name, err, got.Ignored, diff)
+		} else if kept := fmt.Sprint(got.Attributes, got.Rows[0].Attributes, got.Rows[1].Attributes); kept != c.attributes && (c.attributes != "" || kept != "[] map[] map[]") {
+			t.Errorf("%s: the attributes are %s", name, kept)
 		}
 	}
 }
