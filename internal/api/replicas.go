@@ -116,6 +116,6 @@ func problemsOf(r replica.FleetEntry, level release.Level, now time.Time) (probl
 	add(r.Level < level, "too_old", "its release is too old for the rules level")
 	add(r.Tentative > 0 && (r.Waited > waitedMax || r.Lone() && r.Ago > census.LoneSilentAfter), "writes_waiting", "writes wait there for their commit")
 	add(isVoter && r.Ago > voterSilentMax || !r.Lone() && silentMax < r.Ago && r.Ago < awayMax, "silent", "it has long been silent")
-	add(isVoter && !strings.HasPrefix(r.Release, "0.3.") && now.Sub(time.Unix(r.BackedUp, 0)) > backupAgeMax, "no_backup", "it has not been backed up in two days")
+	add(isVoter && !strings.HasPrefix(r.Release, "0.3.") && now.Sub(time.Unix(r.BackedUp, 0)) > backupAgeMax, "no_backup", "it has no backup from the last two days")
 	return problems
 }
