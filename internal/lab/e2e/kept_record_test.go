@@ -140,14 +140,18 @@ func (r *recording) booked(name, resource string) *story {
 	return s
 }
 
-func (s *story) acknowledges(home string) {
+func (s *story) markAt(home string) string {
 	for change, err := range s.homes[home].as(s.Crew).Changes(s.t.Context(), client.Filter{}) {
 		if s.must(err); change.Booking == s.booking() {
-			s.at(home, client.Write{ID: s.id(), Seen: &client.Seen{Marks: []string{change.Mark}}})
-			return
+			return change.Mark
 		}
 	}
 	s.t.Fatalf("%s is not listed at %s", s.name, home)
+	return ""
+}
+
+func (s *story) acknowledges(home string) {
+	s.at(home, client.Write{ID: s.id(), Seen: &client.Seen{Marks: []string{s.markAt(home)}}})
 }
 
 func (r *recording) cut(site string)  { r.must(r.network.Cut(site)) }
@@ -230,8 +234,24 @@ func (r *recording) whileInTouch() {
 		r.dispatch(s.amend("", 12))
 		r.dispatch(client.Write{PutHold: &client.PutHold{ID: "ridge", Site: "camp-1", Resources: []string{"T-31"}, Start: keptSeason, End: keptSeason.AddDate(0, 3, 0), When: client.Always}})
 	}
+	if r.level >= 5 {
+		r.agencyFacts()
+	}
 	r.dispatch(cancelOf("", "nothing"))
 	r.agree("server", "laptop", "far")
+}
+
+// agencyFacts leaves an incident, two scoopers with attributes, one of which is at its duty limit, and a change that was told.
+func (r *recording) agencyFacts() {
+	r.dispatch(client.Write{PutIncident: &client.PutIncident{Name: "Lake", Lat: 47, Lon: -121, Priority: 1}})
+	r.dispatch(client.Write{PutLimit: &client.PutLimit{ID: "scooper-day", Kind: "scooper", Hours: 1, InHours: 24}})
+	for id, lat := range map[string]float64{"S-1": 44, "S-2": 47} {
+		r.dispatch(client.Write{PutResource: &client.Resource{ID: id, Kind: "scooper", Lat: lat, Lon: -121, InService: true, Attributes: map[string]string{"gallons": "1600"}}})
+	}
+	r.booked("on-duty", "S-1")
+	s := r.booked("told", "T-14")
+	r.dispatch(s.amend("", 12))
+	r.dispatch(client.Write{Told: &client.Told{Marks: []string{s.markAt("a")}}})
 }
 
 // duringACutThatEnds leaves changes of which the crew has not heard, and some of which nobody knows what it heard.
@@ -366,6 +386,12 @@ func (r *recording) inTheDark() {
 			}
 		}
 		r.Retries[s.name] = w
+	}
+	if r.level >= 5 { // the result takes the limit, the incident and the attributes
+		s = r.story("on-duty")
+		needs := s.needs(12, "S-1")
+		needs[0].Else = []client.Fallback{{Kind: "scooper", WithinKM: 20, Where: "attrs.gallons > 1000"}}
+		s.expect(s.at("laptop", client.Write{ID: s.id(), Book: &client.Book{Needs: needs, Incident: "Lake"}}), "tentative booked S-2/1")
 	}
 	s = r.story("typed")
 	day := s.day.Format(time.DateOnly)

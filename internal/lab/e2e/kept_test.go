@@ -84,6 +84,9 @@ func (k *keptCluster) look(home string) keptView {
 	for r, err := range admin.Resources(ctx) {
 		k.must(err)
 		v.Fleet[r.ID] = fmt.Sprintf("%s %s %v,%v %v in service %t", r.State, r.Kind, r.Lat, r.Lon, r.Tags, r.InService)
+		if len(r.Attributes) > 0 {
+			v.Fleet[r.ID] += fmt.Sprint(" ", r.Attributes)
+		}
 	}
 	for change, err := range admin.Changes(ctx, client.Filter{}) {
 		k.must(err)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -153,4 +154,43 @@ func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
 	laptop.await("at the highest level", func(s client.Status) bool { return s.Level == uint8(release.LevelMax) })
 	laptop.commits(cancelOf("use:2", "use:1")) // which has an effect that only that level knows
 	expectAgreement(all, writes)
+}
+
+// The kept clusters have only voters' backups, which hold no waiting write. Here each release backs up a dark camp too.
+func TestBackupsOfEveryReleaseRestoreWithTheirWaitingWrites(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	for _, commit := range []string{"dd8a116", "172bb3d7", "28fc2a94", lastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			office, server, laptop := foundWith(t, buildCommit(t, commit))
+			committed, waiting := everyOperation("early"), everyOperation("dark")
+			config := configFor("http://"+server.api, server.token())
+			config.NoKeep = true // which release 0.1.0 lacks
+			crew := client.New(config)
+			server.submitAll(crew, committed)
+			server.final(crew, "early:34")
+			expectAgreement([]*computer{office, server, laptop}, committed)
+			laptop.switchOff()
+			replace := func(c *computer) {
+				backup := filepath.Join(t.TempDir(), "backup")
+				c.run("backup", backup, "--token", office.token())
+				c.shutDown()
+				c.must(os.RemoveAll(filepath.Join(c.home, "data")))
+				c.binary = emberline
+				c.run("restore", backup)
+			}
+			replace(office)
+			server.submitAll(crew, waiting)
+			server.expect(server.result(crew, "dark:31"), "tentative booked T-22/2")
+			replace(server)
+
+			office.switchOn()
+			server.switchOn()
+			office.forces()
+			expectAgreement([]*computer{office, server}, slices.Concat(committed, waiting))
+			office.expect(office.result(office.user(), "early:31"), "committed booked T-14/0")
+			office.expect(office.result(office.user(), "dark:31"), "committed booked T-22/2")
+			office.run("audit")
+		})
+	}
 }

@@ -144,3 +144,40 @@ func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	upgrade{buildCommit(t, lastRelease), emberline, "0.3.1", release.Name, release.LevelMax, []client.Write{putTenderLimit("use:1")}}.follow(t)
 }
+
+// Its state is frozen, so a cover could be for a unit that has long been taken.
+func TestAReplicaThatNeedsAnUpgradeGivesNoCoversAndTakesTickets(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	for name, u := range map[string]upgrade{
+		"last release": {from: buildCommit(t, lastRelease), to: emberline, use: []client.Write{putTenderLimit("use:1")}},
+		"this release": {from: emberline, to: nextRelease(t), use: []client.Write{probe("use:1")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLab(t, cluster.Spec{Binary: u.from, Voters: 1, Camps: 2})
+			l.user("voter-1").expect(putRidge, 0)
+			l.settle()
+			crew := l.at(campServer)
+			l.final(crew, l.bookCovered(crew, 0).ID)
+
+			l.restartAs(u.to, "voter-1", "camp-2-server")
+			l.raiseLevel()
+			l.submitAll(l.at("voter-1"), u.use)
+			l.awaitUpgradeNeeded(campServer)
+			l.awaitResult("camp-2-server", "use:1", "committed applied")
+			l.must(l.Cut("camp-1"))
+			start := time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)
+			inHold := client.Write{ID: "e41.by=lab:2", Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+			if r := l.submit(crew, inHold); r.Outcome != client.Booked || r.CoveredBy != "" {
+				t.Errorf("a booking in the camp's hold is answered %+v", r)
+			}
+
+			l.must(l.Cut("camp-2"))
+			retry := bookTender("h7:1")
+			if retry.Ticket = l.submit(l.at("camp-2-server"), retry).Ticket; retry.Ticket == "" {
+				t.Fatal("the upgraded camp gave no ticket")
+			}
+			l.submit(l.at(campServer), retry)
+		})
+	}
+}
