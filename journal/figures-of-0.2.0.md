@@ -1,7 +1,7 @@
 # The figures of release 0.2.0, and the first of 0.3.0
 
 A camp comes back with 200,000 blind writes, a million commits behind, on a `geo` link: 600 ms, with 10 Mbit/s down and 2 up.
-[The present release](#the-present-release) has had only the first benchmark run. These figures are older, with misses in bold. [internal/lab/bench/README.md](../internal/lab/bench/README.md) defines every field, and [docs/testing.md](../docs/testing.md#links) the links.
+[The present release](#the-present-release) has had only the first benchmark run. These figures are older, with misses in bold. [internal/lab/bench/README.md](../internal/lab/bench/README.md) defines every field, and [docs/testing.md](../internal/lab/README.md#links) the links.
 Where a cell has three figures, they are every run.
 
 | | aim | f4b4bf0 | first version, 3a356a2 | baseline, 252374d |
