@@ -38,7 +38,7 @@ These rival designs were built and measured, and can be checked out:
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
 
 - **P1 to P9** are [the promises](../internal/lab/torture/README.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../internal/lab/bench/README.md),
-  and `geo`, `leo` and `thin` are [links](../docs/testing.md#links).
+  and `geo`, `leo` and `thin` are [links](../internal/lab/README.md#links).
 - **The starting design** is the one written before any code, and the **targets** were set then too.
 - **A busy machine** was shared with other work. Trust its bytes and counts, and compare its times only within one run.
 - **Redo** is the number of times that each tentative write is run. A **blind** write is one that was made without a link.
@@ -182,6 +182,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [what-a-return-costs-a-camp](what-a-return-costs-a-camp.md): every microsecond of a server and a laptop against its floor, why the large camp was late, and why sessions gather lines.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
+- [checks-before-0.4.0](checks-before-0.4.0.md): the upgrade from 0.3.1 on real processes, scripts that need a backup after an archive, and a second reading of changed tests.
 - [carry](carry.md): a link that is a USB stick.
 
 ## For those who use it

@@ -553,5 +553,5 @@ The false alarms were refusals as `over_limit` of slots in the site's own hold. 
 
 The 17 new lies were each tried in up to 12 places of 510004, and none was missed. Those about incidents and attributes only have a search fail, which any rule would catch. So the judge was also broken on purpose, on the record of 510003. It then objected 37 times if it ignored an incident's place, 25 times if a unit without a number passed `attrs.gallons < 2000`, and 3 times if a cover was no excuse.
 
-One rule is narrower: a booking of which a dispatcher has `told` is no longer judged for being listed needlessly, since that is one more open answer. Only a third of the crews are ever told.
+One rule is narrower: a booking of which a dispatcher has `told` is no longer judged for being listed needlessly, since that is one more open answer. Only a third of the crews are ever told. A second reader has [narrowed that](checks-before-0.4.0.md#the-second-reading) to a `told` of other slots.
 The specification's order of unfilled requests lacked the priorities, and now has them. Not judged: the warnings `too_far` and `unknown_incident`, removed incidents, the choice of offers, and a tentative result against the limits, but for the pilot.

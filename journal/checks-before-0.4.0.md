@@ -1,0 +1,63 @@
+# The upgrade to 0.4.0, and a second reading of changed tests
+
+**Decision.** A camp may wait for a backup before it forgets a season: that breaks no program which follows the guide of 0.3.1. An upgrade amid faults is judged by the new release's `emberlab`, since the old judge takes mended rules for faults.
+
+**Figure.** Of 290 outside reproductions, 278 pass as they are, and the other 12 once they back up after an archive. Of nine changes to tests and judges, five were looser than they had to be, and are tightened.
+
+**We would undo** the first if an agency archived and never backed up, which its voters' `status` would show.
+
+## The reproductions
+
+These are scripts outside the repository, each of which shows one bug on real processes. They ran once at 7dbed3d3, six at a time, at a load of 60 to 90. All 12 failures were a camp that took no base, because [a base now waits for a backup](bases-wait-for-a-backup.md).
+
+The guide of 0.3.1 says in bold to back up the voters again at once, and `archive` prints that too. A script that does so sees `floor` rise as before, also if it only downloads `/v1/backup`. One that waits for `floor` *before* its backup would now hang, but it is out of the guide's order, and is the very case in which 0.3.1 could lose commits. The changelog has the step.
+
+**Four more passed only because no base came,** and so had stopped testing anything. We found them by searching the scripts for `archive`. In one, the camp's `floor` was absent before the change and 32,021 after it.
+All 16 got one added line, which downloads each voter's backup after the archive. No limit, wait or assertion changed. They passed in their one run.
+
+| | scripts |
+|-|-|
+| Failed, in `disk` | `archived_uuid_answers_404_while_its_retry_waits`, `cancel_ahead_is_forgotten_at_an_archive`, `change_of_a_forgotten_booking_is_missing_from_its_crews_list`, `change_of_a_forgotten_booking_says_it_holds_nothing`, `dispatcher_is_told_of_losing_a_crews_forgotten_booking`, `new_season_stops_a_returning_servers_reads`, `retried_amend_of_a_forgotten_booking_goes_untold` |
+| Failed, in `history` | `camp_lists_a_standing_booking_without_slots`, `committed_write_is_tentative_again_after_archive` |
+| Failed, in `sim` | `failed_amend_goes_untold_after_an_archive`, `lost_slot_goes_untold_after_an_archive`, `retried_book_vanishes_untold_after_an_archive` |
+| Passed without a base | `disk/write_without_id_is_booked_twice_at_an_archive`, `reads/writes_hang_behind_stalled_download`, `settle/busy_camp_never_takes_the_base`, `settle/laptops_leave_a_server_that_fetches_a_base` |
+
+## What earlier releases have stored
+
+Folders and carried files of all four releases were in kept tests, with waiting writes. Backups were too, but only those of voters, which hold no waiting write, and that of 0.1.0 was restored and never served.
+`TestBackupsOfEveryReleaseRestoreWithTheirWaitingWrites` now has each release back up a voter and a dark camp. Its first run failed for 0.1.0, because today's Go client sends `keep`; the test now turns that off.
+
+The recorder of kept clusters knew nothing of level 5. It now leaves an incident, a limit, attributes and a `told`, and a waiting write whose result takes the first three.
+
+## The upgrade from 0.3.1
+
+The runbook had been typed only from this release to the stand-in for the next. `TestUpgradeRunbookFromTheLastRelease` types it from the real 027dbb4e to level 5, beside a dark camp. It passed with 6,209 writes acknowledged meanwhile.
+A replica that has stopped for want of an upgrade gives no covers and takes a newer replica's ticket. Scripts showed that for a laptop of 0.3.1 in an outage of 72 s, and a test now holds both releases to it. [A rollback forgot some replicas](bugs/a-rollback-forgot-replicas.md), which is mended.
+
+`torture --next` ran for 3 minutes at 200 writes a second, with seed 691, at a load of 70 to 130:
+
+| `emberlab` of | faults | acknowledged | violations | excused losses |
+|-|-|-|-|-|
+| 0.3.1 | 174 | 125,833 | **1** | 230 |
+| 0.4.0, with `emberline` of 0.3.1 beside it | 193 | 146,102 | 0 | 221 |
+
+The violation is the old judge's. A book was accepted at commit 10,127, its wanted tender was moved 22 km at 10,385, and the book committed at 10,487 with the tender nearest to the *old* place. That is [the mended rule](../spec/booking.md#where-the-crew-asked). Today's judge finds no violation in the same record.
+In the second run nothing was committed for 79% of the time of the faults, and for 49% beside a sound majority. The rollout's restarts come on top of the usual faults.
+
+Both runs "use a new effect" by the stand-in's operation, which is none at level 5. So only the runbook's test has 0.3.1 stop at a commit under load.
+
+## The second reading
+
+The reader wrote none of these changes.
+
+| change | verdict |
+|-|-|
+| `judgeNeedless` in `check` skipped any booking of which a dispatcher had told. | **Looser.** A new lie lists an acknowledged change that was also told, and that judge missed it. A `told` now excuses a listing only if it had other slots, and was not replaced by the owner's mark. On a record of 61,309 commits that judges 194 more cases, with no objection. |
+| `overLimitWithHoldsOpen` replaced `overLimitInOwnHold`. | **Stricter in one way, looser in another.** It rightly demands that the write would fail with its holds open. But a limit at any fallback then excused the cause `over_limit`, which belongs to the wanted unit. A fallback now counts only if a need names no unit. The same record passes. The test beside it, for units outside a hold, still takes any fallback's limit, as it always has. |
+| The simulation judges a resource with its attributes as one row. | **Stricter.** It is again the line of 0.3.1, and a mixture of two commits no longer passes. The new test in `state/attributes_test.go` only adds. |
+| Three tests of receipts run in the stage `alone`. | **As strict.** Limits, workload and assertions are the same, and both patterns of `.ci/run` come from one variable, so none is left out. Other tests' load was never part of what they show. |
+| Schemathesis allows `list-warnings` a 400. | **Needed, but looser.** JSON Schema can't say that a window ends after it starts, and six other lists have that exception. But no test would have seen a good parameter refused. One now sends nine good queries, and the empty window. |
+| A test of holds waits for the voters' census before its cut. | **As strict.** It waits for what [the specification](../spec/holds.md#keepers) asks before a laptop covers, and changes no assertion. That condition is new in 0.4.0, and is in the changelog. |
+| The test of power cuts backs up every voter. | **As strict.** Every node must still have the base, and the laptop must start from it. |
+| `exchange/attributes_test.go` and `variants_test.go`. | The last edit is **stricter**: a free remark is refused again, as in 0.3.1. The one before was **looser**, since it left each row's attributes out of the comparison. They are now compared. |
+| `torture` forces an election when a replacement leaves two offices waiting for camps. | **Looser at first,** in liveness alone. It forced if any camp had a fault, so a voter that wrongly went on waiting for a camp in reach would no longer have failed P7. It now forces only for a camp that the voter names and a fault holds, and asks again each time. That the two voters are spared for some 15 s costs nothing, since such runs stood still. |
