@@ -59,7 +59,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 		return nil, ErrDiskFull
 	}
 	s := c.Session
-	a := &acceptance{writes: make([]accepted, len(ids)), blind: !sv.holds(s), conflicts: sv.db.conflicts}
+	a := &acceptance{writes: make([]accepted, len(ids)), blind: !sv.hasAll(s), conflicts: sv.db.conflicts}
 	for i, w := range c.Writes {
 		w.Request.Pressing = c.Urgent && len(w.Request.Needs) > 0
 		a.writes[i] = accepted{id: ids[i], request: w.Request.WithStepIDs(ids[i]), ticket: booking.Ticket(w.Ticket)}
@@ -204,7 +204,7 @@ func (sv *Service) resume(a *acceptance, saved bool) bool {
 		return false
 	}
 	a.resumed, a.conflicts, a.answeredAt = true, sv.db.conflicts, bayou.Cursor{}
-	a.blind = a.blind || !sv.holds(&a.needs)
+	a.blind = a.blind || !sv.hasAll(&a.needs)
 	if a.SyncPoint = (SyncPoint{}); !saved {
 		sv.flushFor(a) // a peer may have brought them back
 	}

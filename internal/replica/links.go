@@ -14,6 +14,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/replica/census"
 	"emberline/internal/replica/clock"
+	"emberline/internal/replica/holds"
 	"emberline/internal/replica/link"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -68,9 +69,8 @@ type Link struct {
 
 	census census.Link
 	clock  clock.Link
+	holds  holds.Link
 	share  topology.Share
-
-	presences presenceCount
 
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	delivered    bool      // it has brought new commits
@@ -84,16 +84,13 @@ type Link struct {
 	proof          proof       // at a voter
 	late           []lateBlock // at a voter; see putsAside
 	askedForHashes string      // the name of the primary under which the peer was last asked
-
-	named   wire.Census // at a voter: the laptops that a server was last told of
-	namedAt uint64      // the news of the census then
 }
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
 func NewLink(key auth.Key, dialed *topology.Target) *Link {
 	l := &Link{Link: link.Link{Key: key}, Version: release.LinkMax, dialed: dialed}
-	l.clock.Link, l.census.Link = &l.Link, &l.Link
+	l.clock.Link, l.census.Link, l.holds.Link = &l.Link, &l.Link, &l.Link
 	return l
 }
 

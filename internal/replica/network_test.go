@@ -49,6 +49,7 @@ type machine struct {
 	again    bool      // it has asked to be started again
 	ended    error     // the damage with which it has asked to stop
 	clients  []func() (done bool)
+	asked    wire.Laptops // the last that it has sent
 
 	upstream string // as last printed
 	ready    bool
@@ -252,6 +253,8 @@ func (n *network) write(e *end) {
 	for _, m := range messages {
 		if m = withhold(m, e.at.withheld); m == nil {
 			continue
+		} else if question, ok := m.(wire.Laptops); ok {
+			e.at.asked = question
 		}
 		m = must(e.peer.checker.Check(must(e.peer.decoder.Decode(e.encoder.Encode(e.sender.Prove(m))))))
 		n.printMessage(e, m)

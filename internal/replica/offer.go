@@ -65,7 +65,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
 		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
-		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Entitled: sv.steward.entitled, Waits: c.Wait > 0},
+		setting:  booking.Setting{Reach: sv.holds.Reach(), MayCover: sv.mayCover(c), Entitled: sv.holds.Entitled, Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.clock.AcceptTime().Unix(), 1), math.MaxUint32)),
 	}
 	o.open = o.open && !sv.db.reception.isSure() // whatever the view says, the write will be rejected
@@ -90,14 +90,14 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 func (sv *Service) mayCover(c *WriteCall) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
 	declared := c.Retry || c.First != nil || c.Garbled || c.stale
-	return !declared && sv.steward.current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
+	return !declared && sv.holds.Current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
 }
 
 func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {
 	if staleOK && sv.start.ready {
 		s = new(session.Session)
 	}
-	if !sv.holds(s) {
+	if !sv.hasAll(s) {
 		return false
 	}
 	_, err := sv.honour(s, Tentative)
@@ -107,7 +107,7 @@ func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {
 // replaying reports whether a write had better wait a moment: it would be answered as pending
 // now, and a replay will soon mend that.
 func (sv *Service) replaying(s *session.Session) bool {
-	if !sv.holds(s) || sv.canOffer(s, false) {
+	if !sv.hasAll(s) || sv.canOffer(s, false) {
 		return false
 	}
 	if sv.awaitsReceipts(s) && sv.db.log.Uncommitted() <= firstReplayAwaitedMax {
@@ -232,7 +232,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	r.Follows(o.follows)
 	r.SetSending(o.call.sending())
 	r.DrawSecret(tables, sv.Rand)
-	sv.steward.nameServer(r)
+	sv.holds.NameServer(r)
 	if r.HasLines(sv.db.level()) {
 		r.Lines = o.placer.Place(r.OrderID(w.id))
 	}

@@ -27,7 +27,7 @@ type primary struct {
 	over   atomic.Bool
 	form   proposalForm
 
-	heldBack bool // by the steward
+	heldBack bool // by package holds
 	takenAt  time.Duration
 	ownTaken bayou.Name             // the last write that had been accepted here by then
 	waiting  map[bayou.CSN]proposal // for their turn, and for room in the commit group; by their first commits

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/highwater"
+	"emberline/internal/replica/holds"
 	"emberline/internal/replica/notes"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -144,8 +145,6 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 func NoteRestored(tail *store.Tail) {
 	notes.Save(tail, notes.Restored, true)
 	notes.Save(tail, notes.Claiming, true)
-	var book keeperBook
-	_ = notes.Load(tail, notes.Keeper, &book)                       // one that can't be read counts as empty
-	notes.Save(tail, notes.Keeper, keeperBook{Relied: book.Relied}) // it may have answered and lent since, or be another machine's
+	holds.NoteRestored(tail)
 	notes.Save(tail, notes.Refill, refillGoal{Restored: true, Unmarked: true})
 }

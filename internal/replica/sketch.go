@@ -39,7 +39,7 @@ func (sv *Service) sketchFor(c *WriteCall) *state.Overlay {
 func (sv *Service) maySketch(c *WriteCall) bool {
 	view, log, s := sv.db.view, sv.db.log, c.Session
 	busy := view.OwnOnly() && (view.Replayed() >= sketchFrom || sv.AlwaysSketch) && sv.Now()-sv.db.committedAt < sketchLull
-	if !busy || !sv.start.ready || log.Stopped() != nil || log.Tables().HoldCount() > 0 || c.StaleOK || !sv.holds(s) {
+	if !busy || !sv.start.ready || log.Stopped() != nil || log.Tables().HoldCount() > 0 || c.StaleOK || !sv.hasAll(s) {
 		return false
 	}
 	uncommitted := func(n bayou.Name) bool { return !log.IsCommitted(n) }

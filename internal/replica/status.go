@@ -12,6 +12,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/holds"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -46,7 +47,7 @@ type Status struct {
 	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
 	Twins      [][]string // resources in service whose ids people take for the same
-	Holds      []AwaitedHold
+	Holds      []holds.Awaited
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus
 	LoneLinks  int // at a voter, those to lone replicas, which Links leaves out
@@ -92,7 +93,7 @@ func (r Reporter) Status() Status {
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
-	s.Holds = r.steward.awaited()
+	s.Holds = r.holds.AwaitedHolds()
 	s.Progress.Left = r.gauge.left()
 	for _, a := range r.alarms() {
 		s.Alarm = cmp.Or(s.Alarm, a.text)
@@ -147,7 +148,7 @@ func (r Reporter) stalled() string {
 	case r.disk.Space() != flush.Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
-		return cmp.Or(r.voter.explain(), r.clock.Explain(), r.steward.explain(r.voter))
+		return cmp.Or(r.voter.explain(), r.clock.Explain(), r.explainHolds())
 	case len(r.links.open) == 0:
 		return "no other replica is in reach"
 	case r.router.Lost():

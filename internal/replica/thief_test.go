@@ -243,15 +243,24 @@ func laptopThatHearsOfTheTheft(t *testing.T, voter *rig, ids ...string) *rig {
 
 // Those two have no warrant, and are dropped. A write that followed one in its stream could then never commit.
 func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
-	for _, unwarranted := range []booking.Request{switchOf("ridge", "put", true), {Op: booking.Upgrade, Level: 2}} {
-		voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen", "b", "c")
-		voter.switchOn()
+	for _, op := range []booking.Op{booking.SwitchHold, booking.Upgrade} {
+		voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen").switchOn()
+		voter.run()
+		hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
+		voter.call(func() { // in another replica's stream
+			must(voter.db.log.Receive(bayou.NewPeer(), []*bayou.Write{
+				{Name: bayou.Name{Stream: 7, Seq: 1}, Stamp: 1, ID: "put", Body: byAdmin(putOfT14)},
+				{Name: bayou.Name{Stream: 7, Seq: 2}, Stamp: 2, ID: "hold", Body: byAdmin(hold)},
+			}))
+		})
+		voter.run()
+		voter.held[Drafting] = true
 		var session Session
 		own := "own"
-		if unwarranted.Op == booking.Upgrade {
-			voter.submit(new(Session), Submission{ID: own, Body: byAdmin(unwarranted)})
+		if op == booking.Upgrade {
+			voter.submit(new(Session), Submission{ID: own, Body: byAdmin(booking.Request{Op: op, Level: 2})})
 		} else {
-			voter.call(func() { voter.steward.make([]booking.Request{unwarranted}, voter.Wall()) })
+			voter.pass(30*time.Second, nil) // without word of the camp
 			own = voter.db.log.Find(voter.db.log.Tokenless()).ID
 		}
 		ticket := voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
@@ -261,7 +270,7 @@ func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
 
 		g := laptopThatHearsOfTheTheft(t, voter, own, "e41:1")
 		if g.db.log.FindTentative(own) != nil || g.db.log.FindTentative("e41:1") == nil {
-			t.Errorf("the %s should be dropped, and the client's write be ready to go on", unwarranted.Op)
+			t.Errorf("the %s should be dropped, and the client's write be ready to go on", op)
 		}
 	}
 }

@@ -747,10 +747,12 @@ func TestNobodyHereIsBlamedForAnotherSitesUrgentWrite(t *testing.T) {
 		if laptop.passWithBeacons(2*falseRouteLasts, hub, 0); hub.Peer.BackedOff() != c.owed {
 			t.Errorf("%+v: backed off is %t", c, !c.owed)
 		}
-		camp := install(t, server).switchOn()
+		camp := serverBelowKeepers(t)
 		hold(camp)
-		if camp.pass(time.Minute, nil); (len(camp.steward.backlog) > 0) != c.owed {
-			t.Errorf("%+v: the server's holds stay in force for %v", c, camp.steward.backlog)
+		camp.pass(30*time.Second, nil)
+		up := camp.inTouch()
+		if camp.passWithBeacons(2*time.Second, up, camp.db.head()); (camp.absenceTold(up) == wire.Behind) != c.owed {
+			t.Errorf("%+v: whether the server's holds stay in force for it is %t", c, !c.owed)
 		}
 	}
 }

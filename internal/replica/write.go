@@ -135,7 +135,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		if age < c.Wait {
 			return sv.collectFinal(c)
 		} else if c.Wait > 0 {
-			c.accepted.blind = c.accepted.blind && !sv.holds(&c.accepted.needs) // the replica may have caught up meanwhile
+			c.accepted.blind = c.accepted.blind && !sv.hasAll(&c.accepted.needs) // the replica may have caught up meanwhile
 		}
 		if c.answerBy = age + c.patience; c.sketch != nil && c.Wait > 0 { // the client gets those answers after all
 			c.Session.Saw(c.accepted.head)
@@ -240,7 +240,7 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 	switch replaying := sv.replaying(owed); {
 	case replaying && c.Urgent && (c.Writes[0].Request.Op != booking.Book || !sv.start.ready):
 		return limit + longer
-	case replaying, c.Wait > 0 && !sv.holds(sv.butForMissed(c.Session)):
+	case replaying, c.Wait > 0 && !sv.hasAll(sv.butForMissed(c.Session)):
 		return limit
 	case sv.db.view.OwnOnly() && sv.db.head() < max(owed.Commit, owed.Early.Commit):
 		return commitPatience
@@ -250,7 +250,7 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 
 // waitToAdmit has a call that lacks something at a voter wait for the next commit. Every other client's write would wake it in vain.
 func (sv *Service) waitToAdmit(c *WriteCall, until time.Duration) Wait {
-	if head := sv.db.head(); sv.db.view.OwnOnly() && !c.StaleOK && sv.start.hasState() && !sv.holds(c.Session) {
+	if head := sv.db.head(); sv.db.view.OwnOnly() && !c.StaleOK && sv.start.hasState() && !sv.hasAll(c.Session) {
 		return Wait{For: Commit, Until: until, Lost: func() bool { return sv.db.head() > head }}
 	}
 	return Wait{For: Moved, Until: until}

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -122,8 +123,8 @@ func TestARestoredServerCoversNothingUntilItHasBeenInTouch(t *testing.T) {
 	post.reclaim() // which notes what a restore does
 	c.start(post)
 	c.run(longDark)
-	if hold := post.db.log.Tables().Hold("ridge"); post.steward.keeps(hold) {
-		t.Errorf("it relies on the book %+v", post.steward.book)
+	if hold := post.db.log.Tables().Hold("ridge"); post.holds.Entitled(hold) {
+		t.Errorf("it relies on the book %s", post.Tail.Note(notes.Keeper))
 	}
 	c.link(true, longLight)
 	c.expectAwaited()

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"emberline/internal/origin"
+	"emberline/internal/replica/notes"
 	"emberline/internal/wire"
 )
 
@@ -14,7 +17,8 @@ const ridgeAndValley = ridge + "mill camp valley\n"
 func (c *heldCamp) relay(up bool, d time.Duration) {
 	c.t.Helper()
 	c.cuts[sitesOf("ridge", "valley")] = !up
-	if c.link(false, d); c.machine("post").steward.inTouch() != up {
+	c.link(false, d)
+	if post := c.machine("post"); (!post.router.Lost() && post.router.Unproven(post.now) == 0) != up {
 		c.t.Fatalf("it is not %t that the server is relayed", up)
 	}
 }
@@ -62,11 +66,17 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 	hq, mill, post := c.machine("hq"), c.machine("mill"), c.machine("post")
 	mill.withheld = []string{"laptops"}
 	c.relay(true, 3*longLight)
-	q, invented := post.steward.question, wire.Census{{Name: "invented", Site: "ridge", Role: wire.Laptop, Key: keyOf("invented")}}
+	q, invented := post.asked, wire.Census{{Name: "invented", Site: "ridge", Role: wire.Laptop, Key: keyOf("invented")}}
 	signed := func(by *machine, answer bool) wire.Laptops {
-		m := wire.Laptops{Answer: answer, Stream: post.steward.signer.Stream(), Term: q.term, Count: q.count, List: invented}
-		if m.Credentials = []byte(by.Proofs.Vouch(m.Stream).Text); by != hq {
-			m.Stream, m.Credentials = by.steward.signer.Stream(), []byte(must(by.steward.signer.OwnCredentials(by.steward.author())).Text)
+		m := wire.Laptops{Answer: answer, Stream: q.Stream, Term: q.Term, Count: q.Count, List: invented}
+		switch by {
+		case hq:
+			m.Credentials = []byte(by.Proofs.Vouch(m.Stream).Text)
+		case post:
+			m.Credentials = q.Credentials
+		default:
+			signer := origin.NewSigner(by.Proofs, 1, false)
+			m.Stream, m.Credentials = signer.Stream(), []byte(must(signer.OwnCredentials(origin.AuthorOf(by.name, by.Credential))).Text)
 		}
 		m.Signature = by.Proofs.Sign(m.Statement())
 		return m
@@ -77,8 +87,9 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 	earlierRun.Stream++
 	earlierRun.Signature = hq.Proofs.Sign(earlierRun.Statement())
 
+	book := string(post.Tail.Note(notes.Keeper))
 	for _, m := range []wire.Laptops{emptied(signed(hq, true)), signed(post, true), earlierRun, signed(hq, true)} {
-		if post.steward.question.answered {
+		if string(post.Tail.Note(notes.Keeper)) != book {
 			t.Fatal("the server has taken a false answer")
 		}
 		post.call(func() { post.receiveLaptops(post.parentLink(), m) })
@@ -89,7 +100,7 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 		}
 		hq.call(func() { hq.receiveLaptops(hq.links.open[0], m) })
 	}
-	if _, known := hq.census.Of("invented"); !known || !post.steward.question.answered {
+	if _, known := hq.census.Of("invented"); !known || !strings.Contains(string(post.Tail.Note(notes.Keeper)), "invented") {
 		t.Error("the true ones were not taken")
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package holds
 
 import (
 	"slices"
@@ -19,13 +19,13 @@ const steadyAfter = 10 * time.Second
 
 // asks returns what this replica has been asked to answer. One that has no room for commits is told by its parent.
 func (k *keeper) asks() (asks []wire.Asked) {
-	if k.disk.Space() != flush.Plenty {
-		if p := k.router.Parent(); p != nil && p.Status().Asked.Hold != "" {
+	if k.Disk.Space() != flush.Plenty {
+		if p := k.Router.Parent(); p != nil && p.Status().Asked.Hold != "" {
 			asks = append(asks, p.Status().Asked)
 		}
 		return asks
 	}
-	tables := k.db.log.Tables()
+	tables := k.Writes.Tables()
 	for _, h := range tables.Holds() {
 		e := k.entry(h)
 		// It answers again if the last that was awaited has been revoked since.
@@ -38,7 +38,7 @@ func (k *keeper) asks() (asks []wire.Asked) {
 
 // writes returns those that are due.
 func (k *keeper) writes() []booking.Request {
-	log, asks := k.db.log, k.asks()
+	asks := k.asks()
 	k.pruneBacklog()
 	if len(asks) == 0 || k.dark() {
 		k.closing, k.round = false, 0
@@ -47,10 +47,10 @@ func (k *keeper) writes() []booking.Request {
 		k.presumed = nil
 	}
 	if !k.inTouch() {
-		k.backAt, k.backlog = k.Now(), owedLog{log, k.Self.Site}.Tips()
+		k.backAt, k.backlog = k.Now(), k.Host.Owed()
 		return nil
 	}
-	if k.disk.Space() == flush.Full || k.book.From == 0 || !k.db.knowsRules() {
+	if k.Disk.Space() == flush.Full || k.book.From == 0 || !k.Host.KnowsRules() {
 		return nil
 	}
 	k.forgetBorrowers(asks)
@@ -70,7 +70,7 @@ func (k *keeper) writes() []booking.Request {
 
 // pruneBacklog strikes off what has committed, and a revoked replica's writes. Those can only be rejected, and a thief's may never arrive.
 func (k *keeper) pruneBacklog() {
-	log := k.db.log
+	log := k.Writes
 	if k.backlog = slices.DeleteFunc(k.backlog, log.IsCommitted); len(k.backlog) == 0 || len(log.Tables().Revoked()) == 0 {
 		return
 	}
@@ -82,7 +82,7 @@ func (k *keeper) pruneBacklog() {
 }
 
 // isIn reports whether the backlog has committed. A replica that gets no commits leaves that to the rules.
-func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.disk.Space() != flush.Plenty }
+func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.Disk.Space() != flush.Plenty }
 
 // close stops covering, and reports whether it has. A server goes on until the writes from the outage are in,
 // since its link may fail again. What is covered meanwhile makes a second, short backlog.
@@ -95,12 +95,12 @@ func (k *keeper) close(asks []wire.Asked) bool {
 		if k.isServer() && k.hasKeepers() && !k.named && slices.ContainsFunc(asks, k.missedStart) {
 			return false
 		}
-		k.closing, k.closedAt, k.loan = true, uint64(k.db.head()), ""
+		k.closing, k.closedAt, k.loan = true, uint64(k.head()), ""
 	}
 	for _, ask := range asks {
 		k.presumeBorrowers(ask)
 		if ask.Since > k.round {
-			k.round, k.backlog = ask.Since, owedLog{k.db.log, k.Self.Site}.Tips()
+			k.round, k.backlog = ask.Since, k.Host.Owed()
 		}
 	}
 	return true
@@ -108,7 +108,7 @@ func (k *keeper) close(asks []wire.Asked) bool {
 
 // began returns the commit from which a hold that is asked about may have been lent.
 func (k *keeper) began(ask wire.Asked) uint64 {
-	if h := k.db.log.Tables().Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
+	if h := k.Writes.Tables().Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
 		return h.Engaged
 	}
 	return ask.Since
@@ -117,7 +117,7 @@ func (k *keeper) began(ask wire.Asked) uint64 {
 // doubts counts the reasons why the book may lack some who have borrowed a hold: this run began after that came into
 // force, or another server that may have lent it was revoked before it had answered.
 func (k *keeper) doubts(ask wire.Asked) (count int) {
-	tables := k.db.log.Tables()
+	tables := k.Writes.Tables()
 	if h := tables.Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
 		for _, o := range h.Keepers {
 			if o.Server && o.Duty != schema.HasAnswered && o.IsRevoked(tables.Bars) {
@@ -145,17 +145,17 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 	if k.presumed == nil {
 		k.presumed = map[uint64]int{}
 	}
-	k.presumed[ask.Since], k.closedAt = doubts, uint64(k.db.head())
+	k.presumed[ask.Since], k.closedAt = doubts, uint64(k.head())
 	laptops := slices.Clone(k.book.Laptops)
-	for _, m := range k.members.dir.All() {
+	for _, m := range k.Directory.All() {
 		if m.Site == k.Self.Site && m.Role == wire.Laptop && !slices.ContainsFunc(k.book.Laptops, func(r wire.Report) bool { return r.Name == m.Name }) {
 			laptops = append(laptops, wire.Report{Name: m.Name})
 		}
 	}
 	for _, m := range laptops {
-		key, l := k.keyOf(m.Name, m.Credential()), k.links.named(m.Name, k.members.roster)
+		key, l := k.keyOf(m.Name, m.Credential()), k.Host.LinkTo(m.Name)
 		noted := slices.ContainsFunc(k.book.Borrowers, func(b schema.Keeper) bool { return b.Key == key })
-		if !noted && key != (schema.Credential{}) && !k.db.log.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
+		if !noted && key != (schema.Credential{}) && !k.Writes.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
 			k.book.Borrowers = append(k.book.Borrowers, schema.Keeper{Name: m.Name, Key: key})
 		}
 	}
@@ -175,10 +175,10 @@ func (k *keeper) uncalled(h *state.Hold) []schema.Keeper {
 
 // forgetBorrowers leaves them to the log, once that has them for every hold that they may have borrowed.
 func (k *keeper) forgetBorrowers(asks []wire.Asked) {
-	open := func(ask wire.Asked) bool { return !k.closing || len(k.uncalled(k.db.log.Tables().Hold(ask.Hold))) > 0 }
+	open := func(ask wire.Asked) bool { return !k.closing || len(k.uncalled(k.Writes.Tables().Hold(ask.Hold))) > 0 }
 	unjoined := func(h *state.Hold) bool { return h.Site == k.Self.Site && h.InForce && !h.Always && k.entry(h) == nil } // as when the level has just been raised
-	if len(k.book.Borrowers) > 0 && k.loan == "" && k.disk.Space() == flush.Plenty && !k.reliesUnheard() &&
-		!slices.ContainsFunc(asks, open) && !slices.ContainsFunc(k.db.log.Tables().Holds(), unjoined) {
+	if len(k.book.Borrowers) > 0 && k.loan == "" && k.Disk.Space() == flush.Plenty && !k.reliesUnheard() &&
+		!slices.ContainsFunc(asks, open) && !slices.ContainsFunc(k.Writes.Tables().Holds(), unjoined) {
 		k.book.Borrowers, k.saved = nil, nil
 		k.save()
 	}
@@ -187,9 +187,9 @@ func (k *keeper) forgetBorrowers(asks []wire.Asked) {
 // respond returns the next write toward standing a hold down, if one is due. A server answers last of its camp,
 // so that it can go on covering in later outages while a laptop or another server is missing.
 func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
-	tables := k.db.log.Tables()
+	tables := k.Writes.Tables()
 	r = k.act(booking.Answer, ask.Hold, ask.Version)
-	if k.disk.Space() != flush.Plenty {
+	if k.Disk.Space() != flush.Plenty {
 		r.Keeping.Named = k.uncalled(nil)
 		for _, n := range k.backlog {
 			r.Keeping.After = append(r.Keeping.After, schema.Position{Stream: uint64(n.Stream), Seq: n.Seq})
@@ -212,12 +212,12 @@ func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 		return r, false
 	}
 	if ask.Since > k.book.Answered {
-		if k.book.Answered = ask.Since; k.disk.Space() != flush.Plenty {
+		if k.book.Answered = ask.Since; k.Disk.Space() != flush.Plenty {
 			k.book.Relied = 0 // it will not see the switch
 		}
 		k.save()
 	}
-	if r.Keeping.Asked = ask.Since; k.isVoter() {
+	if r.Keeping.Asked = ask.Since; k.IsVoter() {
 		r.Keeping = nil // an office's hold gives no covers, and waits for nobody else
 		return r, len(booking.Awaited(tables, tables.Hold(ask.Hold))) == 0
 	}
@@ -236,10 +236,10 @@ func switchOf(hold, version string, inForce bool) booking.Request {
 
 // changesOfList returns a write for each hold that this replica should keep and doesn't, or the other way round.
 func (k *keeper) changesOfList() (writes []booking.Request) {
-	if k.isVoter() || !k.hasKeepers() || !k.current() || uint64(k.db.head()) < k.book.From {
+	if k.IsVoter() || !k.hasKeepers() || !k.Current() || uint64(k.head()) < k.book.From {
 		return nil
 	}
-	for _, h := range k.db.log.Tables().Holds() {
+	for _, h := range k.Writes.Tables().Holds() {
 		act := booking.Join
 		switch e := k.entry(h); {
 		case k.Retiring:
@@ -266,42 +266,42 @@ func (k *keeper) shouldRejoin(h *state.Hold, e *schema.Keeper) bool {
 
 // HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". Until it has caught up, any
 // hold may have called on it, even of another site. One that can't follow the log leaves none.
-func (r Reporter) HoldToLeave() string {
-	k := r.steward.keeper
-	behind := k.watchedFrom == 0 || uint64(k.db.head()) < k.watchedFrom
-	for _, h := range k.db.log.Tables().Holds() {
-		if k.hasKeepers() && k.disk.Space() == flush.Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && !h.Always) {
+func (k *keeper) HoldToLeave() string {
+	behind := k.watchedFrom == 0 || uint64(k.head()) < k.watchedFrom
+	for _, h := range k.Writes.Tables().Holds() {
+		if k.hasKeepers() && k.Disk.Space() == flush.Plenty && k.Host.KnowsRules() && (k.entry(h) != nil || behind && !h.Always) {
 			return h.ID
 		}
 	}
 	return ""
 }
 
-// shouldKeep keeps a spare out that is only being set up, since the hold would wait for it once it is on its shelf.
+// shouldKeep keeps a spare out that is only being set up, since the hold would wait for it once it is put away.
 // A laptop joins only in a camp that has no server to borrow from.
 func (k *keeper) shouldKeep(h *state.Hold) bool {
-	unkept := len(booking.Servers(k.db.log.Tables(), h)) == 0
+	unkept := len(booking.Servers(k.Writes.Tables(), h)) == 0
 	if !k.isServer() {
 		return unkept && h.InForce && !k.hasMember(h.Site, wire.Camp) && !k.hasMember(h.Site, wire.Voter)
 	}
 	serves := func(l *Link) bool { return l.mayBorrow() && l.Peer.IsLaptop() }
-	return unkept || !h.InForce && k.book.From < h.Opened || k.links.find(serves) != nil
+	return unkept || !h.InForce && k.book.From < h.Opened || k.Links.Listed.Find(serves) != nil
 }
 
 func (k *keeper) hasMember(site string, role wire.Role) bool {
-	return slices.ContainsFunc(k.members.dir.All(), func(m wire.Member) bool { return m.Site == site && m.Role == role })
+	return slices.ContainsFunc(k.Directory.All(), func(m wire.Member) bool { return m.Site == site && m.Role == role })
 }
 
-// An AwaitedHold is a hold that stays in force until some replicas have answered.
-type AwaitedHold struct {
+// An Awaited is a hold that stays in force until some replicas have answered.
+type Awaited struct {
 	ID, Site string
 	Replicas []string
 }
 
-func (k *keeper) awaited() (list []AwaitedHold) {
-	tables := k.db.log.Tables()
+// AwaitedHolds lists those.
+func (k *keeper) AwaitedHolds() (list []Awaited) {
+	tables := k.Writes.Tables()
 	for _, h := range tables.Holds() {
-		awaited, waits := booking.Awaited(tables, h), AwaitedHold{ID: h.ID, Site: h.Site}
+		awaited, waits := booking.Awaited(tables, h), Awaited{ID: h.ID, Site: h.Site}
 		for _, e := range awaited {
 			waits.Replicas = append(waits.Replicas, e.Name)
 		}

@@ -3,12 +3,12 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/booking"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/holds"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -43,15 +43,6 @@ func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
 	g.expectHold(8*time.Second, true, "48 s after the last word")
 }
 
-func TestAVoterThatRestartsCountsASilenceFromAnothersLastWord(t *testing.T) {
-	g := voterThatLostItsCamp(t)
-	g.steward.servers = map[serverID]serverNews{}
-	g.steward.hear(wire.Sites{{Name: "camp", Key: keyOf("camp-server"), Ago: g.now + 25*time.Second, Server: true}}) // its clock begins at zero
-	if h := g.db.log.Tables().Hold("ridge"); g.steward.isDue(h, 4*time.Second) || !g.steward.isDue(h, 5*time.Second) {
-		t.Error("the hold is not due 30 s after the last word")
-	}
-}
-
 // A frozen machine hears nobody, so the silence says nothing of the camp.
 func TestAPrimaryThatWakesFromAFreezeListensBeforeItPutsAHoldInForce(t *testing.T) {
 	g := voterThatLostItsCamp(t)
@@ -72,9 +63,12 @@ func TestACampThatIsHeardButHasNoWayGetsItsHold(t *testing.T) {
 		l := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
 		g.pass(35*time.Second, func() { g.say(l, wire.Status{Hops: topology.NoRoute, Absence: c.absence}) })
 		// A voter that is low on disk writes nothing, but the primary goes by what it has heard.
-		if h := g.db.log.Tables().Hold("ridge"); (h.InForce || g.steward.isDue(h, g.now)) != c.inForce {
-			t.Errorf("when %s, the hold should have in_force %t", name, c.inForce)
+		if c.space != flush.Plenty {
+			g.drop(l)
+			g.disk.SetSpace(flush.Plenty)
+			g.pass(2*time.Second, nil)
 		}
+		g.expectHold(0, c.inForce, "when "+name+",")
 	}
 }
 
@@ -94,7 +88,7 @@ func TestASwitchThatFailedIsTriedAgain(t *testing.T) {
 	dice := func() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 	g.submit(new(Session), Submission{ID: fmt.Sprintf("hold.%016x", dice().Uint64()), Body: byAdmin(cancelOfOld)})
 	g.expectHold(20*time.Second, false, "25 s after the last word")
-	g.Rand = dice() // so the first switch has an id that is taken
+	g.local.Rand = dice() // so the first switch has an id that is taken
 	g.expectHold(10*time.Second, true, "35 s after the last word")
 }
 
@@ -116,12 +110,12 @@ func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 		log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
 		g.commit(log.commitAll()[0])
 		if hub := g.hear(thief, allIsWell); honest {
-			g.passWithBeacons(2*cutOffAfter, hub, g.db.head())
+			g.passWithBeacons(2*holds.CutOffAfter, hub, g.db.head())
 		} else {
-			g.pass(2*cutOffAfter, func() { g.say(hub, allIsWell) })
+			g.pass(2*holds.CutOffAfter, func() { g.say(hub, allIsWell) })
 		}
 		s := g.report().Status()
-		if cutOff := g.steward.reach() == booking.CutOff; cutOff == honest || (s.OutOfTouch == 0) != honest || (s.Stalled == "") != honest {
+		if cutOff := g.holds.Reach() == booking.CutOff; cutOff == honest || (s.OutOfTouch == 0) != honest || (s.Stalled == "") != honest {
 			t.Errorf("with %s, it takes itself for cut off (%t), and says %v and %q", name, cutOff, s.OutOfTouch, s.Stalled)
 		}
 	}
@@ -129,58 +123,13 @@ func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 
 // A server that waited for it would keep its camp's holds in force.
 func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
-	g, log := install(t, server).switchOn(), newTestPrimary()
-	hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
-	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
-	log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
-	g.commit(log.commitAll()[0])
+	g := serverBelowKeepers(t)
 	g.say(g.greeted(thief), wire.Writes{honestWrite(7, 2)})
-	if g.pass(2*cutOffAfter, nil); !g.steward.dark() {
+	if g.pass(2*holds.CutOffAfter, nil); g.holds.Reach() != booking.CutOff {
 		t.Fatal("it is not cut off")
 	}
-	if g.passWithBeacons(setAsideWithin, g.inTouch(), g.db.head()); !g.steward.isIn() {
-		t.Errorf("it still waits for %v", g.steward.backlog)
+	up := g.inTouch()
+	if g.passWithBeacons(setAsideWithin, up, g.db.head()); g.absenceTold(up) != wire.Present {
+		t.Error("it still waits for the write")
 	}
-}
-
-func TestANewPrimaryPutsASilentCampsHoldInForceBeforeAllElse(t *testing.T) {
-	for name, stop := range map[string]func(*rig){"restart": (*rig).restart, "freeze": func(g *rig) { g.now += 2 * time.Minute }} {
-		g := voterThatLostItsCamp(t)
-		stop(g)
-		g.submit(new(Session), Submission{ID: "office:1", Body: byAdmin(cancelOfOld)})
-		g.pass(10*time.Second, nil)
-		if why := g.report().Status().Stalled; !strings.Contains(why, "camp") {
-			t.Errorf("after a %s it says %q", name, why)
-		}
-		g.expectHold(10*time.Second, true, "20 s after a "+name)
-		tables := g.db.log.Tables()
-		switched, _ := tables.Lookup(tables.Hold("ridge").Version)
-		if office, _ := tables.Lookup("office:1"); office.Commit < switched.Commit {
-			t.Errorf("after a %s the office's write is commit %d, and the switch %d", name, office.Commit, switched.Commit)
-		}
-	}
-}
-
-func TestANewPrimaryGoesOnAsSoonAsACampWithAHoldIsHeard(t *testing.T) {
-	g := voterThatLostItsCamp(t)
-	g.restart()
-	g.submit(new(Session), Submission{ID: "office:1", Body: byAdmin(cancelOfOld)})
-	g.pass(5*time.Second, nil)
-	g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
-	if g.expectHold(2*time.Second, false, "with the camp back"); g.db.log.Uncommitted() > 0 {
-		t.Error("commits still wait")
-	}
-}
-
-// Otherwise voters whose links flap could keep a hold dormant while its camp relies on it.
-func TestNewsThatGoesRoundTheVotersDoesNotPutAHoldOff(t *testing.T) {
-	g := voterThatLostItsCamp(t)
-	g.steward.servers = map[serverID]serverNews{}
-	g.steward.hear(wire.Sites{{Name: "camp", Key: keyOf("camp-server"), Ago: time.Second, Server: true}})
-	for range 35 {
-		echo := g.steward.lastWords(g.now)
-		g.pass(time.Second, nil)
-		g.steward.hear(echo)
-	}
-	g.expectHold(0, true, "36 s after the last word")
 }

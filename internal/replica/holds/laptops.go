@@ -1,4 +1,4 @@
-package replica
+package holds
 
 import (
 	"cmp"
@@ -15,8 +15,8 @@ import (
 // voters name the same laptops again, and the hold waits for them. They also name the keys that have been retired.
 
 // liveLaptops returns them by name. It leaves out any whose key is not known, since no revocation would end the wait for it.
-func (s *steward) liveLaptops() (laptops wire.Census) {
-	for m := range s.census.All {
+func (s *Manager) liveLaptops() (laptops wire.Census) {
+	for m := range s.Census.All {
 		if s.isLiveLaptop(m) {
 			laptops = append(laptops, m)
 		}
@@ -25,45 +25,51 @@ func (s *steward) liveLaptops() (laptops wire.Census) {
 	return laptops
 }
 
-func (s *steward) laptopsOf(site string) wire.Census {
+func (s *Manager) laptopsOf(site string) wire.Census {
 	laptops := s.liveLaptops()
-	if m, known := s.census.Lone(site); known && s.isLiveLaptop(m) {
+	if m, known := s.Census.Lone(site); known && s.isLiveLaptop(m) {
 		laptops = append(laptops, m)
 	}
 	return slices.DeleteFunc(laptops, func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
 }
 
-func (s *steward) isLiveLaptop(m wire.Report) bool {
-	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != schema.KeyID{} && !s.db.log.Tables().ShutsOut(m.Credential())
+func (s *Manager) isLiveLaptop(m wire.Report) bool {
+	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != schema.KeyID{} && !s.Writes.Tables().ShutsOut(m.Credential())
 }
 
-// reportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
-func (s *steward) reportLaptops() {
-	if s.isServer() && s.links.find(func(l *Link) bool { return l.mayBorrow() && l.Key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
-		s.census.Take(s.router.Parent())
+// ReportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
+func (s *Manager) ReportLaptops() {
+	if s.isServer() && s.Links.Listed.Find(func(l *Link) bool { return l.mayBorrow() && l.Key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
+		s.Census.Take(s.Router.Parent())
 	}
 }
 
-// shareLaptops waits for the census to be saved, or a restart could forget a laptop that has borrowed on this word.
-func (s *steward) shareLaptops() {
+// ShareLaptops waits for the census to be saved, or a restart could forget a laptop that has borrowed on this word.
+func (s *Manager) ShareLaptops() {
 	laptops := sync.OnceValue(s.liveLaptops)
-	for _, l := range s.links.listed {
-		if l.Peer.Greeted() && s.census.Saved() {
+	for l := range s.Links.Listed.All {
+		if l.Peer.Greeted() && s.Census.Saved() {
 			s.nameLaptops(l, laptops)
 		}
 	}
 }
 
+// Greet tells a peer that has just said Hello, and the voters, what that changes about laptops.
+func (s *Manager) Greet(l *Link) {
+	s.nameLaptops(l, s.liveLaptops)
+	s.ReportLaptops()
+}
+
 // nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
-func (s *steward) nameLaptops(l *Link, laptops func() wire.Census) {
-	if !s.isVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.News() {
+func (s *Manager) nameLaptops(l *Link, laptops func() wire.Census) {
+	if !s.IsVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.Census.News() {
 		return
 	}
 	names := namesFor(l.Peer.Site, laptops())
 	if l.named == nil || !slices.Equal(l.named, names) {
 		l.Session.Send(names)
 	}
-	l.named, l.namedAt = names, s.census.News()
+	l.named, l.namedAt = names, s.Census.News()
 }
 
 func namesFor(site string, laptops wire.Census) wire.Census {
@@ -81,12 +87,12 @@ func namesFor(site string, laptops wire.Census) wire.Census {
 	return names
 }
 
-// hearLaptops takes what a voter has named.
-func (k *keeper) hearLaptops(names wire.Census) {
+// HearLaptops takes what a voter has named.
+func (k *keeper) HearLaptops(names wire.Census) {
 	if k.named = true; slices.Equal(k.book.Laptops, names) {
 		return
 	}
-	if k.book.Laptops = names; k.disk.Space() != flush.Full {
+	if k.book.Laptops = names; k.Disk.Space() != flush.Full {
 		k.save()
 	}
 }
@@ -118,8 +124,8 @@ func (k *keeper) hasRetired() bool {
 }
 
 // Retire is for a laptop whose writes have all committed. It borrows no hold again with this key, and tells its peers so.
-func (sv *Service) Retire() {
-	if k := sv.steward.keeper; !k.hasRetired() && k.disk.Space() != flush.Full {
+func (k *keeper) Retire() {
+	if !k.hasRetired() && k.Disk.Space() != flush.Full {
 		k.book.RetiredKey = new(k.Credential.ID)
 		k.save()
 	}

@@ -1,4 +1,4 @@
-package replica
+package holds
 
 import (
 	"slices"
@@ -6,22 +6,16 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/replica/clock"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/state"
-	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
 // A reliance says how far a replica may rely on its site's holds. A cover needs proof of two things: that the
 // hold is in force, and that this replica lacks nothing which it could have known of.
 type reliance struct {
-	*env
-	db     *database
-	links  *links
-	router *topology.Router
-	touch  *clock.LastContact
+	config
 
 	kept, noted keptReliance
 	due         []dueCommit // that have yet to come, oldest first
@@ -36,7 +30,7 @@ type dueCommit struct {
 
 // keptReliance is what a restart in the dark must not forget.
 type keptReliance struct {
-	Dark bool      // it has been out of touch for cutOffAfter, and not in touch since
+	Dark bool      // it has been out of touch for CutOffAfter, and not in touch since
 	Owed bayou.CSN // a commit that it had heard of, and was too far behind to get
 }
 
@@ -49,6 +43,8 @@ const (
 	dueMax   = 32
 )
 
+func (r *reliance) head() bayou.CSN { return r.Writes.Head().Commit }
+
 func (r *reliance) load() error {
 	err := notes.Load(r.Tail, notes.Reliance, &r.noted)
 	r.kept = r.noted
@@ -57,32 +53,32 @@ func (r *reliance) load() error {
 
 // outOfTouch counts from the last word, as the primary does, and not from when its loss was noticed.
 func (r *reliance) outOfTouch() time.Duration {
-	noticed := r.router.OutOfTouch(r.Now())
-	return max(noticed+time.Duration(r.touch.UnheardFor(r.Now(), noticed))*time.Second, r.router.Unproven(r.Now()))
+	noticed := r.Router.OutOfTouch(r.Now())
+	return max(noticed+time.Duration(r.Contact.UnheardFor(r.Now(), noticed))*time.Second, r.Router.Unproven(r.Now()))
 }
 
-// dark reports whether the primary has been out of reach for cutOffAfter, in this run or since an earlier one.
+// dark reports whether the primary has been out of reach for CutOffAfter, in this run or since an earlier one.
 func (r *reliance) dark() bool {
-	return r.outOfTouch() >= cutOffAfter || r.kept.Dark && r.router.Lost()
+	return r.outOfTouch() >= CutOffAfter || r.kept.Dark && r.Router.Lost()
 }
 
 // tick takes the highest commit that is known to be on its way.
 func (r *reliance) tick(horizon bayou.CSN) {
-	head, lost := r.db.head(), r.router.Lost()
+	head, lost := r.head(), r.Router.Lost()
 	if !lost {
 		r.noteLag(head, horizon)
 	}
 	r.kept.Dark = r.dark()
-	r.missed = r.disk.Space() != flush.Plenty || r.missed && slices.ContainsFunc(r.links.open, r.hasMore)
+	r.missed = r.Disk.Space() != flush.Plenty || r.missed && r.Links.Open.Find(r.hasMore) != nil
 
 	if head >= r.kept.Owed {
 		r.kept.Owed = 0
 	}
 	onlyGrown := !lost && r.kept.Dark == r.noted.Dark && head < r.noted.Owed && r.noted.Owed < r.kept.Owed
-	if r.kept != r.noted && !onlyGrown && r.disk.Space() != flush.Full && (r.hasHold() || r.noted.Dark) {
+	if r.kept != r.noted && !onlyGrown && r.Disk.Space() != flush.Full && (r.hasHold() || r.noted.Dark) {
 		r.noted = r.kept
 		notes.Save(r.Tail, notes.Reliance, r.kept)
-		r.disk.Tail.Sync()
+		r.Disk.Tail.Sync()
 	}
 }
 
@@ -92,7 +88,7 @@ func (r *reliance) noteLag(head, horizon bayou.CSN) {
 	if n := len(r.due); horizon > head && (n == 0 || n < dueMax && horizon > r.due[n-1].commit && r.Now()-r.due[n-1].since >= dueEvery) {
 		r.due = append(r.due, dueCommit{horizon, r.Now()})
 	}
-	switch parent := r.router.Parent(); {
+	switch parent := r.Router.Parent(); {
 	case head >= horizon && parent != nil && !parent.BackedOff(): // so a false claim, or a lost log, is not owed for ever
 		r.kept.Owed = 0
 	case r.kept.Owed != 0, len(r.due) > 0 && parent != nil && parent.HeardAt()-r.due[0].since >= lagMax:
@@ -102,17 +98,17 @@ func (r *reliance) noteLag(head, horizon bayou.CSN) {
 
 // hasMore reports whether a peer in the site holds a write or a commit that this replica lacks.
 func (r *reliance) hasMore(l *Link) bool {
-	lacks := func(n bayou.Name) bool { return r.db.log.Held(n.Stream) < n.Seq }
-	return !l.Peer.Far() && (l.Peer.Status().Commit > r.db.head() || slices.ContainsFunc(l.Session.Confirmed(), lacks))
+	lacks := func(n bayou.Name) bool { return r.Writes.Held(n.Stream) < n.Seq }
+	return !l.Peer.Far() && (l.Peer.Status().Commit > r.head() || slices.ContainsFunc(l.Session.Confirmed(), lacks))
 }
 
-// current reports whether the replica has all that it knows of. Otherwise a slot that looks free may be taken.
-func (r *reliance) current() bool {
-	return r.disk.Space() == flush.Plenty && !r.missed && r.db.head() >= r.kept.Owed && r.db.knowsRules()
+// Current reports whether the replica has all that it knows of. Otherwise a slot that looks free may be taken.
+func (r *reliance) Current() bool {
+	return r.Disk.Space() == flush.Plenty && !r.missed && r.head() >= r.kept.Owed && r.Host.KnowsRules()
 }
 
 func (r *reliance) hasHold() bool {
-	return slices.ContainsFunc(r.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == r.Self.Site })
+	return slices.ContainsFunc(r.Writes.Tables().Holds(), func(h *state.Hold) bool { return h.Site == r.Self.Site })
 }
 
 // isOwnServer reports whether the peer's word is ground for a cover. A server that is low on disk passes nothing on between its laptops.
@@ -121,12 +117,15 @@ func (r *reliance) isOwnServer(l *Link) bool {
 	return l.Key.Role == wire.Camp && !l.Posing() && p.Site == r.Self.Site && !p.Far() && !p.Status().Full
 }
 
-// reach says how the replica stands to the primary, in answering a write.
-func (r *reliance) reach() booking.Reach {
-	server := firstLink(r.links.nearby, func(l *Link) bool { return r.isOwnServer(l) && l.Peer.Status().Absence == wire.CutOff })
-	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.router.Lost() || r.router.Unproven(r.Now()) > 0)
+// Reach says how the replica stands to the primary, in answering a write.
+func (r *reliance) Reach() booking.Reach {
+	if !r.hasHold() { // which spares each write a search for its server
+		return booking.InTouch
+	}
+	server := r.Links.Nearby.Find(func(l *Link) bool { return r.isOwnServer(l) && l.Peer.Status().Absence == wire.CutOff })
+	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.Router.Lost() || r.Router.Unproven(r.Now()) > 0)
 	switch {
-	case !cutOff && !r.dark(), !r.hasHold(): // which spares each write a search for one
+	case !cutOff && !r.dark():
 		return booking.InTouch
 	case cutOff:
 		return booking.CutOff

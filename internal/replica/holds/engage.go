@@ -1,4 +1,4 @@
-package replica
+package holds
 
 import (
 	"cmp"
@@ -18,32 +18,7 @@ import (
 	"emberline/internal/wire"
 )
 
-// A steward looks after the holds that are in force only while their site is cut off. The two ends
-// of a dead link can't talk, so each goes by its own clock:
-//
-//   - The primary puts such a hold in force after engageAfter without word of the site's server.
-//   - A primary that is new, or wakes from a pause, decides nothing else until it has done that or heard the site.
-//   - The site relies on it only after cutOffAfter, which leaves time for that write, and for an election.
-//   - The site's keepers stand it down; see keeper.go.
-//
-// Nothing here decides a result. If the clocks are wrong, a covered result may change, and says why.
-type steward struct {
-	*keeper
-
-	signer       *origin.Signer // of the writes that the replica makes in its own name
-	lastMade     string         // their bodies
-	madeAt       time.Duration
-	signedBeacon *wire.Beacon // see presence.go
-	question     laptopQuestion
-
-	// At a voter:
-	servers   map[serverID]serverNews
-	relied    map[string]bayou.CSN // by site, as in wire.Site
-	began     time.Duration        // listening for those
-	lookedAt  time.Duration
-	deafUntil time.Duration // after a pause of its own, a silence proves nothing before this
-	cleared   *primary      // the one that may decide writes, since no silent site's hold was left dormant
-}
+// This file has the voters' part, and makes the writes of any replica.
 
 // A serverID names a server of a site, or with no key any of them.
 type serverID struct {
@@ -60,50 +35,49 @@ type serverNews struct {
 
 const (
 	engageAfter = 30 * time.Second
-	cutOffAfter = 60 * time.Second
+	CutOffAfter = 60 * time.Second
 	// A server counts from its last word of a primary, and a voter may hear it for long after that. So its word counts as
-	// no later than wordCountsFor after that moment, give or take a step. With engageAfter that must stay below cutOffAfter.
+	// no later than wordCountsFor after that moment, give or take a step. With engageAfter that must stay below CutOffAfter.
 	wordCountsFor, backdateStep = 20 * time.Second, 5 * time.Second
 	// engageAfterStart is for a server of which a voter has had no word since it started. The silence may be
 	// much older, so the voter waits only as long as a server that is in reach takes to find it again.
 	engageAfterStart = 15 * time.Second
 	// breakMin is longer than a working link is ever silent, with the time that voters take to pass news on.
-	breakMin     = 10 * time.Second
-	stewardEvery = time.Second
+	breakMin    = 10 * time.Second
+	switchEvery = time.Second
 	// briefFor is how long a new link to a voter also carries news that is second-hand.
 	briefFor = 3 * time.Second
 	// repeatAfter is how long a keeper waits before it makes the very same writes again.
 	repeatAfter = 15 * time.Second
 )
 
-// tick makes the writes that are due. The moment is the time that they are to record.
-func (s *steward) tick(v *voter, moment time.Time) {
+func (s *Manager) switchHolds(v Seat, moment time.Time) (first bool) {
 	now := s.Now()
-	if now-s.lookedAt < stewardEvery {
-		return
+	if now-s.lookedAt < switchEvery {
+		return false
 	}
 	if s.servers != nil && now-s.lookedAt >= breakMin {
-		s.deafUntil, s.cleared = now+engageAfterStart, nil
+		s.deafUntil, s.cleared = now+engageAfterStart, 0
 	}
 	s.lookedAt = now
-	writes, idle := s.writes(), s.db.log.IsCommitted(s.db.log.Tokenless())
-	if !s.isVoter() {
-		if idle || s.disk.Space() != flush.Plenty {
+	writes, idle := s.writes(), s.Writes.IsCommitted(s.Writes.Tokenless())
+	if !s.IsVoter() {
+		if idle || s.Disk.Space() != flush.Plenty {
 			s.make(writes, moment)
 		}
-		return
+		return false
 	}
 	s.listen(now)
-	s.shareLaptops()
-	holds := s.db.log.Tables().Holds()
+	s.ShareLaptops()
+	holds := s.Writes.Tables().Holds()
 	if len(holds) == 0 {
-		return
+		return false
 	}
 	s.share(now)
 	// A primary that waits commits nothing, so it makes all its switches at once, and whatever became of earlier ones.
-	first := s.inCharge(v) && v.primary != nil && v.primary != s.cleared
+	first = s.inCharge(v) && v.Primary != 0 && v.Primary != s.cleared
 	if !first && !idle || first && slices.ContainsFunc(holds, func(h *state.Hold) bool { return s.exposed(h) && !s.isDue(h, now) }) {
-		return
+		return false
 	}
 	for _, h := range holds {
 		if s.inCharge(v) && s.isDue(h, now) {
@@ -113,23 +87,22 @@ func (s *steward) tick(v *voter, moment time.Time) {
 		}
 	}
 	if s.make(writes, moment); first {
-		if s.cleared = v.primary; v.primary.heldBack && len(writes) > 0 {
-			v.primary.draft.PutFirst(s.db.log.Tokenless())
-		}
+		s.cleared = v.Primary
 	}
+	return first && len(writes) > 0
 }
 
-func (s *steward) author() schema.Author { return origin.AuthorOf(s.Self.Name, s.Credential) }
+func (s *Manager) author() schema.Author { return origin.AuthorOf(s.Self.Name, s.Credential) }
 
 // make adds writes to a stream of their own. A peer may refuse or drop that, as it does a revoked voter's, and no client's write waits behind the gap.
-func (s *steward) make(writes []booking.Request, moment time.Time) {
+func (s *Manager) make(writes []booking.Request, moment time.Time) {
 	by, all := s.author(), ""
 	for i := range writes {
 		writes[i].By, writes[i].Site = by, s.Self.Site
 		all += writes[i].Encode()
 	}
-	repeats := !s.isVoter() && all == s.lastMade && s.Now()-s.madeAt < repeatAfter
-	if len(writes) == 0 || repeats || s.disk.Space() == flush.Full || s.db.log.Tables().Bars(&by) != schema.CauseNone {
+	repeats := !s.IsVoter() && all == s.lastMade && s.Now()-s.madeAt < repeatAfter
+	if len(writes) == 0 || repeats || s.Disk.Space() == flush.Full || s.Writes.Tables().Bars(&by) != schema.CauseNone {
 		return
 	}
 	s.lastMade, s.madeAt = all, s.Now()
@@ -144,22 +117,22 @@ func (s *steward) make(writes []booking.Request, moment time.Time) {
 			continue // a peer has asked for it
 		}
 		// Any client may use any id, so this one must be beyond guessing.
-		w := s.db.log.AcceptTokenless(fmt.Sprintf("hold.%016x", s.Rand.Uint64()), r.Encode(), s.Wall())
+		w := s.Writes.AcceptTokenless(fmt.Sprintf("hold.%016x", s.Rand.Uint64()), r.Encode(), s.Wall())
 		s.signer.Add(w, credentials)
 		s.signer.EndRun()
-		s.db.keep([]*bayou.Write{w})
+		s.Host.Keep(w)
 		if r.Keeping != nil && r.Keeping.Act != 0 {
 			s.Log.Info("writing as a keeper of a hold", "hold", r.Hold.ID, "act", r.Keeping.Act)
 		} else {
 			s.Log.Info("switching a hold", "hold", r.Hold.ID, "in_force", r.InForce)
 		}
 	}
-	s.disk.Tail.Sync()
+	s.Disk.Tail.Sync()
 }
 
 // engage returns the write that puts a hold in force. It makes keepers of the camp's laptops that are in touch
 // without their server, since they have nobody to borrow the hold from.
-func (s *steward) engage(h *state.Hold) booking.Request {
+func (s *Manager) engage(h *state.Hold) booking.Request {
 	r := switchOf(h.ID, h.Version, true)
 	if !s.hasKeepers() || s.hasMember(h.Site, wire.Voter) {
 		return r
@@ -178,32 +151,32 @@ func (s *steward) engage(h *state.Hold) booking.Request {
 
 // standsInFor reports whether this voter is to answer for a server that can't write its answer, because of its release or of
 // the rules level. That server must have seen the switch, and say that its backlog is in.
-func (s *steward) standsInFor(h *state.Hold) bool {
-	return h.InForce && !h.Always && s.inTouch() && s.links.find(func(l *Link) bool {
+func (s *Manager) standsInFor(h *state.Hold) bool {
+	return h.InForce && !h.Always && s.inTouch() && s.Links.Listed.Find(func(l *Link) bool {
 		p := l.Peer
 		other := func(k schema.Keeper) bool { return k.Server && !k.Is(l.Key.Name, l.Key.Credential) }
 		return l.Key.Role == wire.Camp && p.Site == h.Site && !(s.hasKeepers() && l.knowsKeepers()) && s.hears(l) &&
 			p.Status().Absence == wire.Present && uint64(p.Status().Commit) >= h.Engaged && p.HeardAt()-p.Opened >= steadyAfter &&
-			!slices.ContainsFunc(booking.Awaited(s.db.log.Tables(), h), other)
+			!slices.ContainsFunc(booking.Awaited(s.Writes.Tables(), h), other)
 	}) != nil
 }
 
 // inCharge reports whether it is for this voter to switch holds. That is the primary's task. But the rules
 // reject what a revoked primary writes, so then the others do it, and the first of their writes counts.
-func (s *steward) inCharge(v *voter) bool {
-	if !v.voting() {
+func (s *Manager) inCharge(v Seat) bool {
+	if !v.Voting {
 		return false
 	}
 	revoked := func(key schema.Credential) bool {
-		return s.db.log.Tables().Bars(&schema.Author{Via: key}) != schema.CauseNone
+		return s.Writes.Tables().Bars(&schema.Author{Via: key}) != schema.CauseNone
 	}
-	leader := s.links.findVoter(func(l *Link) bool { return l.InGroup() && l.Key.Name == v.group.Leader() })
-	return !revoked(s.Credential) && (v.primary != nil || leader != nil && revoked(leader.Key.Credential))
+	leader := s.Links.Voters.Find(func(l *Link) bool { return l.InGroup() && l.Key.Name == v.Leader })
+	return !revoked(s.Credential) && (v.Primary != 0 || leader != nil && revoked(leader.Key.Credential))
 }
 
 // lastWord returns when the longest silent of a hold's servers was heard. For one without such keepers, any server of its site counts.
-func (s *steward) lastWord(h *state.Hold) (at time.Duration, heard bool) {
-	servers := booking.Servers(s.db.log.Tables(), h)
+func (s *Manager) lastWord(h *state.Hold) (at time.Duration, heard bool) {
+	servers := booking.Servers(s.Writes.Tables(), h)
 	if len(servers) == 0 {
 		servers = []schema.Keeper{{}}
 	}
@@ -220,31 +193,28 @@ func (s *steward) lastWord(h *state.Hold) (at time.Duration, heard bool) {
 }
 
 // isReliedOn reports whether a dormant hold's site has said that it took the hold to be in force, as when there was no primary.
-func (s *steward) isReliedOn(h *state.Hold) bool { return h.Opened <= uint64(s.relied[h.Site]) }
+func (s *Manager) isReliedOn(h *state.Hold) bool { return h.Opened <= uint64(s.relied[h.Site]) }
 
 // exposed reports whether a hold is dormant, though its site may be relying on it.
-func (s *steward) exposed(h *state.Hold) bool {
+func (s *Manager) exposed(h *state.Hold) bool {
 	at, heard := s.lastWord(h)
 	return !h.InForce && h.Site != s.Self.Site && (!heard || s.Now()-at >= engageAfter || s.isReliedOn(h))
 }
 
-// clears reports whether a voter's primary may decide writes.
-func (s *steward) clears(v *voter) bool {
-	if s.cleared == v.primary && s.Now()-s.lookedAt < breakMin {
+// Clears reports whether a voter's primary may decide writes.
+func (s *Manager) Clears(v Seat) bool {
+	if s.cleared == v.Primary && s.Now()-s.lookedAt < breakMin {
 		return true
 	}
-	if s.cleared = nil; !s.inCharge(v) || !slices.ContainsFunc(s.db.log.Tables().Holds(), s.exposed) {
-		s.cleared = v.primary
+	if s.cleared = 0; !s.inCharge(v) || !slices.ContainsFunc(s.Writes.Tables().Holds(), s.exposed) {
+		s.cleared = v.Primary
 	}
-	return s.cleared != nil
+	return s.cleared != 0
 }
 
-// explain says which site the primary waits for, if any.
-func (s *steward) explain(v *voter) string {
-	if v.primary == nil || !v.primary.heldBack {
-		return ""
-	}
-	for _, h := range s.db.log.Tables().Holds() {
+// Explain says which site a primary that is not cleared waits for.
+func (s *Manager) Explain() string {
+	for _, h := range s.Writes.Tables().Holds() {
 		if s.exposed(h) {
 			return fmt.Sprintf("commits wait up to %v for word of %s, which may be relying on the hold %s", engageAfterStart, h.Site, h.ID)
 		}
@@ -253,7 +223,7 @@ func (s *steward) explain(v *voter) string {
 }
 
 // isDue reports whether a hold is to be put in force now.
-func (s *steward) isDue(h *state.Hold, now time.Duration) bool {
+func (s *Manager) isDue(h *state.Hold, now time.Duration) bool {
 	switch at, heard := s.lastWord(h); {
 	case h.InForce:
 		return false
@@ -269,12 +239,12 @@ func (s *steward) isDue(h *state.Hold, now time.Duration) bool {
 }
 
 // listen notes the servers at the other end of this voter's links. An office has voters instead.
-func (s *steward) listen(now time.Duration) {
+func (s *Manager) listen(now time.Duration) {
 	if s.servers == nil {
 		s.servers, s.relied, s.began = map[serverID]serverNews{}, map[string]bayou.CSN{}, now
 	}
 	s.note(serverID{site: s.Self.Site}, now, false, true)
-	for _, l := range s.links.listed {
+	for l := range s.Links.Listed.All {
 		p := l.Peer
 		if s.hears(l) {
 			s.note(serverID{p.Site, l.Key.ID}, p.HeardAt()-time.Duration(p.Status().Backdate)*time.Second, p.Status().Absence != wire.Present, true)
@@ -286,20 +256,20 @@ func (s *steward) listen(now time.Duration) {
 }
 
 // hears reports whether a link brings word of a server. A camp gets nothing through a voter that is low on disk, and so will come to rely on its holds.
-func (s *steward) hears(l *Link) bool {
-	stranded := l.Key.Role == wire.Camp && (s.disk.Space() != flush.Plenty || l.Peer.Status().Absence >= wire.CutOff)
+func (s *Manager) hears(l *Link) bool {
+	stranded := l.Key.Role == wire.Camp && (s.Disk.Space() != flush.Plenty || l.Peer.Status().Absence >= wire.CutOff)
 	return l.Session.Answered() && l.Key.Role != wire.Laptop && !l.Posing() && !stranded
 }
 
 // hearFrom takes the word of a server that has come by way of others.
-func (s *steward) hearFrom(name string, key schema.KeyID, relied bayou.CSN) {
+func (s *Manager) hearFrom(name string, key schema.KeyID, relied bayou.CSN) {
 	if s.servers == nil {
 		return
 	}
-	if s.members.roster.Has(commit.Voter{Name: name, Key: key}) {
-		s.note(serverID{s.members.dir.SiteOf(name), key}, s.Now(), false, true)
+	if s.Host.Roster().Has(commit.Voter{Name: name, Key: key}) {
+		s.note(serverID{s.Directory.SiteOf(name), key}, s.Now(), false, true)
 	}
-	for _, h := range s.db.log.Tables().Holds() {
+	for _, h := range s.Writes.Tables().Holds() {
 		if slices.ContainsFunc(h.Keepers, func(k schema.Keeper) bool { return k.Server && k.Key.ID == key }) {
 			s.note(serverID{h.Site, key}, s.Now(), false, true)
 			s.noteReliance(h.Site, relied)
@@ -307,7 +277,7 @@ func (s *steward) hearFrom(name string, key schema.KeyID, relied bayou.CSN) {
 	}
 }
 
-func (s *steward) note(server serverID, at time.Duration, behind, own bool) {
+func (s *Manager) note(server serverID, at time.Duration, behind, own bool) {
 	for _, id := range [...]serverID{server, {site: server.site}} {
 		news, known := s.servers[id]
 		if !known && len(s.servers) >= 2*wire.MembersMax {
@@ -323,14 +293,14 @@ func (s *steward) note(server serverID, at time.Duration, behind, own bool) {
 	}
 }
 
-func (s *steward) noteReliance(site string, at bayou.CSN) {
+func (s *Manager) noteReliance(site string, at bayou.CSN) {
 	if _, known := s.relied[site]; at != 0 && (known || len(s.relied) < wire.MembersMax) {
-		s.relied[site] = max(s.relied[site], min(at, s.db.head()))
+		s.relied[site] = max(s.relied[site], min(at, s.head()))
 	}
 }
 
 // share tells the other voters, since a server need not be linked to the primary itself.
-func (s *steward) share(now time.Duration) {
+func (s *Manager) share(now time.Duration) {
 	var sites wire.Sites
 	for id, news := range s.servers {
 		if news.own != 0 && now-news.own < engageAfter && (id.key != schema.KeyID{} || id.site == s.Self.Site) {
@@ -338,11 +308,11 @@ func (s *steward) share(now time.Duration) {
 		}
 	}
 	for site, at := range s.relied {
-		if slices.ContainsFunc(s.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == site && !h.InForce && s.isReliedOn(h) }) {
-			sites = append(sites, wire.Site{Name: site, Ago: cutOffAfter, Server: true, Behind: true, Relied: at})
+		if slices.ContainsFunc(s.Writes.Tables().Holds(), func(h *state.Hold) bool { return h.Site == site && !h.InForce && s.isReliedOn(h) }) {
+			sites = append(sites, wire.Site{Name: site, Ago: CutOffAfter, Server: true, Behind: true, Relied: at})
 		}
 	}
-	for _, l := range s.links.listed {
+	for l := range s.Links.Listed.All {
 		if l.InGroup() && now-l.Peer.Opened < briefFor {
 			l.Session.Send(inOrder(slices.Concat(sites, s.lastWords(now))))
 		} else if l.InGroup() {
@@ -354,10 +324,10 @@ func (s *steward) share(now time.Duration) {
 // lastWords returns what this voter knows only through others, for one that may have just started. After a rolling
 // restart nobody would otherwise know when a dark camp was last heard, and commits would wait for engageAfterStart.
 // Each is made older by a tick, so that news which goes round the voters never seems to be fresh.
-func (s *steward) lastWords(now time.Duration) (sites wire.Sites) {
+func (s *Manager) lastWords(now time.Duration) (sites wire.Sites) {
 	for id, news := range s.servers {
 		if ago := now - news.at; news.at != news.own && id.key != (schema.KeyID{}) && ago < engageAfter+breakMin {
-			sites = append(sites, wire.Site{Name: id.site, Key: id.key, Ago: ago + stewardEvery, Server: true})
+			sites = append(sites, wire.Site{Name: id.site, Key: id.key, Ago: ago + switchEvery, Server: true})
 		}
 	}
 	return sites
@@ -369,7 +339,8 @@ func inOrder(sites wire.Sites) wire.Sites {
 	})
 }
 
-func (s *steward) hear(sites wire.Sites) {
+// HearSites takes what another voter has heard of the servers.
+func (s *Manager) HearSites(sites wire.Sites) {
 	for _, site := range sites {
 		if site.Server && s.servers != nil {
 			s.note(serverID{site.Name, site.Key}, s.Now()-max(site.Ago, 0), site.Behind, false)

@@ -1,4 +1,4 @@
-package replica
+package holds
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/replica/census"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/notes"
 	"emberline/internal/schema"
@@ -19,20 +18,9 @@ import (
 	"emberline/internal/wire"
 )
 
-// A keeper is a replica's part in the holds of its camp that are in force only while that is cut off. It keeps one
-// invariant: such a hold is not stood down before every write that was covered under it has committed.
-//
-//   - A replica covers only while the log lists it as a keeper that has not answered, or while such a server lends it the hold.
-//   - A server lends only to laptops that the offices know; see keeper_laptops.go.
-//   - A server saves a laptop's name before it lends, and calls on it by a write before it answers itself.
-//   - A server that can't be sure of those names calls on every laptop that it knows, once a voter has named them anew.
-//   - A replica answers by a write, once it has stopped covering and all that it then held has committed.
-//
-// standdown.go makes those writes. Package booking has their rules.
+// A keeper is a replica's part in the holds of its own camp. standdown.go makes its writes.
 type keeper struct {
-	*reliance
-	members *membership
-	census  *census.Census
+	reliance
 
 	book    keeperBook
 	savedAt store.SyncPoint // of the tail, once that has the book
@@ -81,7 +69,7 @@ func (k *keeper) load() error {
 	if err := notes.Load(k.Tail, notes.Keeper, &k.book); err != nil {
 		return err
 	}
-	if k.isServer() && k.Wall().Sub(k.touch.At()).Abs() >= cutOffAfter && !k.book.Unsure {
+	if k.isServer() && k.Wall().Sub(k.Contact.At()).Abs() >= CutOffAfter && !k.book.Unsure {
 		k.book.Unsure = true
 		notes.Save(k.Tail, notes.Keeper, k.book)
 	}
@@ -90,22 +78,22 @@ func (k *keeper) load() error {
 
 func (k *keeper) save() {
 	notes.Save(k.Tail, notes.Keeper, k.book)
-	k.savedAt = k.disk.Tail.Sync()
+	k.savedAt = k.Disk.Tail.Sync()
 }
 
-func (k *keeper) isSaved() bool { return k.disk.Tail.Has(k.savedAt) }
+func (k *keeper) isSaved() bool { return k.Disk.Tail.Has(k.savedAt) }
 
 func (k *keeper) isServer() bool { return k.Self.Role == wire.Camp }
 
-func (k *keeper) hasKeepers() bool { return k.db.level() >= booking.KeepersLevel }
+func (k *keeper) hasKeepers() bool { return k.Host.Level() >= booking.KeepersLevel }
 
-func (k *keeper) inTouch() bool { return !k.router.Lost() && k.router.Unproven(k.Now()) == 0 }
+func (k *keeper) inTouch() bool { return !k.Router.Lost() && k.Router.Unproven(k.Now()) == 0 }
 
 // entry returns this replica as a keeper of a committed hold, or nil. The log lists no voters, and below
 // KeepersLevel nobody. There a site's servers take themselves to be asked by the switch.
 func (k *keeper) entry(h *state.Hold) *schema.Keeper {
 	switch {
-	case k.hasKeepers() && !k.isVoter():
+	case k.hasKeepers() && !k.IsVoter():
 		return h.Keeper(k.Self.Name, k.Credential)
 	case h.Always || h.Site != k.Self.Site || k.Self.Role == wire.Laptop:
 		return nil
@@ -118,25 +106,25 @@ func (k *keeper) entry(h *state.Hold) *schema.Keeper {
 // keeps reports whether a committed hold can't be stood down without an answer that this replica has yet to give.
 func (k *keeper) keeps(h *state.Hold) bool {
 	e := k.entry(h)
-	if e == nil || k.isVoter() || k.Retiring || k.closing || k.book.From == 0 || uint64(k.db.head()) < k.book.Answered {
+	if e == nil || k.IsVoter() || k.Retiring || k.closing || k.book.From == 0 || uint64(k.head()) < k.book.Answered {
 		return false
 	}
 	return e.Duty == schema.Keeps || e.Duty == schema.MustAnswer && e.Since > k.book.Answered
 }
 
-// entitled reports whether the replica may give a cover under a hold, as its view has that.
-func (k *keeper) entitled(shown *state.Hold) bool {
-	h := k.db.log.Tables().Hold(shown.ID)
+// Entitled reports whether the replica may give a cover under a hold, as its view has that.
+func (k *keeper) Entitled(shown *state.Hold) bool {
+	h := k.Writes.Tables().Hold(shown.ID)
 	if h == nil || h.Opened != shown.Opened {
 		return false
 	}
-	return h.Always || k.keeps(h) || !k.closing && k.links.find(func(l *Link) bool { return k.borrows(l, h) }) != nil
+	return h.Always || k.keeps(h) || !k.closing && k.Links.Listed.Find(func(l *Link) bool { return k.borrows(l, h) }) != nil
 }
 
 // borrows reports whether the peer lends a hold. What it said before this replica's last answer no longer counts.
 func (k *keeper) borrows(l *Link, h *state.Hold) bool {
 	status := l.Peer.Status()
-	if k.book.Moved || k.hasRetired() || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
+	if k.book.Moved || k.hasRetired() || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.head() {
 		return false
 	}
 	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
@@ -156,14 +144,14 @@ func (l *Link) isAmong(keepers []schema.Keeper) bool {
 func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	k.reliance.tick(horizon)
 	switch k.loan = ""; {
-	case k.disk.Space() == flush.Full:
+	case k.Disk.Space() == flush.Full:
 		return
 	case oldFolder && k.book.From != 0:
 		k.book.From = 0
 		k.save()
 	case !oldFolder && k.book.From == 0 && k.knowsHorizon():
 		k.beginBook(horizon)
-	case k.inTouch() && uint64(horizon) < k.book.Answered && k.db.head() == horizon && k.Now()-k.backAt >= cutOffAfter:
+	case k.inTouch() && uint64(horizon) < k.book.Answered && k.head() == horizon && k.Now()-k.backAt >= CutOffAfter:
 		k.beginBook(horizon) // those commits were given up
 	}
 	if k.watchedFrom == 0 && k.knowsHorizon() && !k.reliesUnheard() {
@@ -172,7 +160,7 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	if k.book.Unsure {
 		k.settleUnsure(horizon)
 	}
-	if k.isServer() && k.current() {
+	if k.isServer() && k.Current() {
 		k.lend()
 	} else if k.Self.Role == wire.Laptop {
 		k.noteSite()
@@ -183,13 +171,13 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 // folder has forgotten may have relied on a hold meanwhile. Once it has caught up, it takes that to be so if one is still dormant.
 // That is seldom, since a primary would have put the hold in force. Until then no voter counts its word.
 func (k *keeper) settleUnsure(horizon bayou.CSN) {
-	follows := k.disk.Space() == flush.Plenty && k.db.knowsRules()
-	if k.watchedFrom == 0 || follows && uint64(k.db.head()) < min(k.watchedFrom, k.latest(horizon)) {
+	follows := k.Disk.Space() == flush.Plenty && k.Host.KnowsRules()
+	if k.watchedFrom == 0 || follows && uint64(k.head()) < min(k.watchedFrom, k.latest(horizon)) {
 		return
 	}
-	for _, h := range k.db.log.Tables().Holds() {
+	for _, h := range k.Writes.Tables().Holds() {
 		if e := h.Keeper(k.Self.Name, k.Credential); e != nil && !h.InForce {
-			k.book.Relied, k.watchedFrom = uint64(k.db.head()), 0
+			k.book.Relied, k.watchedFrom = uint64(k.head()), 0
 		}
 	}
 	k.book.Unsure = false
@@ -198,8 +186,8 @@ func (k *keeper) settleUnsure(horizon bayou.CSN) {
 
 // knowsHorizon reports whether it has fresh word of how far the log has come. Through a laptop that takes a new beacon.
 func (k *keeper) knowsHorizon() bool {
-	parent := k.router.Parent()
-	return !k.router.Lost() && (parent == nil || !parent.IsLaptop() || k.Now()-k.backAt >= steadyAfter)
+	parent := k.Router.Parent()
+	return !k.Router.Lost() && (parent == nil || !parent.IsLaptop() || k.Now()-k.backAt >= steadyAfter)
 }
 
 // beginBook takes every ask so far to have been answered.
@@ -210,7 +198,7 @@ func (k *keeper) beginBook(horizon bayou.CSN) {
 
 // latest returns the highest commit that the replica has word of.
 func (k *keeper) latest(horizon bayou.CSN) uint64 {
-	if b := k.router.Beacon(); b != nil {
+	if b := k.Router.Beacon(); b != nil {
 		horizon = max(horizon, b.Commit)
 	}
 	return uint64(horizon)
@@ -220,15 +208,15 @@ func (k *keeper) latest(horizon bayou.CSN) uint64 {
 func (k *keeper) lend() {
 	var loan []byte
 	dark, news := k.dark(), false
-	for _, h := range k.db.log.Tables().Holds() {
+	for _, h := range k.Writes.Tables().Holds() {
 		if (h.InForce || dark) && k.keeps(h) {
 			loan = append(strconv.AppendUint(loan, h.Opened, 10), ' ')
 			if !h.InForce && k.book.Relied < h.Opened {
-				k.book.Relied, news = uint64(k.db.head()), true
+				k.book.Relied, news = uint64(k.head()), true
 			}
 		}
 	}
-	for _, l := range k.links.listed {
+	for l := range k.Links.Listed.All {
 		if loan != nil && k.lendsTo(l) && !l.isAmong(k.book.Borrowers) {
 			k.book.Borrowers, news = append(k.book.Borrowers, schema.Keeper{Name: l.Key.Name, Key: l.Key.Credential}), true
 		}
@@ -242,14 +230,14 @@ func (k *keeper) lend() {
 
 // reliesUnheard reports whether the camp may have covers under a hold that it has yet to see in force.
 func (k *keeper) reliesUnheard() bool {
-	return k.book.Relied != 0 && slices.ContainsFunc(k.db.log.Tables().Holds(), func(h *state.Hold) bool {
+	return k.book.Relied != 0 && slices.ContainsFunc(k.Writes.Tables().Holds(), func(h *state.Hold) bool {
 		return !h.InForce && h.Opened <= k.book.Relied && h.Site == k.Self.Site
 	})
 }
 
-// describe fills in what a peer is told about holds.
-func (k *keeper) describe(s *wire.Status, l *Link) {
-	if l.Peer.Status().Full && !l.ToVoter() {
+// Describe fills in what a peer is told about holds. Some of the writes that it has sent may still be queued outside the log.
+func (k *keeper) Describe(s *wire.Status, l *Link, queued bool) {
+	if l.Peer.Status().Full && !l.ToVoter() && !queued {
 		s.Asked = k.askFor(l)
 	}
 	if !k.isServer() {
@@ -262,41 +250,41 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 	if k.book.Unsure && l.ToVoter() {
 		s.Absence = wire.Unsure
 	}
-	if l.ToVoter() && k.db.log.Tables().HoldCount() > 0 {
-		s.Backdate = uint8(max(min(k.outOfTouch(), cutOffAfter)-wordCountsFor, 0).Truncate(backdateStep) / time.Second)
+	if l.ToVoter() && k.Writes.Tables().HoldCount() > 0 {
+		s.Backdate = uint8(max(min(k.outOfTouch(), CutOffAfter)-wordCountsFor, 0).Truncate(backdateStep) / time.Second)
 	}
 	unanswered := func(a wire.Asked) bool { return a.Since > k.book.Answered || !k.isSaved() }
 	switch {
-	case k.db.log.Tables().HoldCount() == 0:
-	case l.ToVoter() && k.reliesUnheard(), k.dark() && k.current() && (k.loan != "" || l.knowsKeepers()):
+	case k.Writes.Tables().HoldCount() == 0:
+	case l.ToVoter() && k.reliesUnheard(), k.dark() && k.Current() && (k.loan != "" || l.knowsKeepers()):
 		s.Absence = wire.CutOff
-	case l.ToVoter() && !k.hasKeepers() && !k.book.Unsure && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
+	case l.ToVoter() && !k.hasKeepers() && !k.book.Unsure && (k.Router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
 		s.Absence = wire.Behind
 	}
 }
 
 // askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.
 func (k *keeper) askFor(l *Link) wire.Asked {
-	for _, h := range k.db.log.Tables().Holds() {
-		if e := h.Keeper(l.Key.Name, l.Key.Credential); e != nil && e.Duty == schema.MustAnswer && l.queued == 0 && l.Session.Drained() {
+	for _, h := range k.Writes.Tables().Holds() {
+		if e := h.Keeper(l.Key.Name, l.Key.Credential); e != nil && e.Duty == schema.MustAnswer && l.Session.Drained() {
 			return wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since}
 		}
 	}
 	return wire.Asked{}
 }
 
-// nameServer has a new hold start with its site's server as a keeper, if there is just one. Any other joins by a write of its own.
-func (k *keeper) nameServer(r *booking.Request) {
+// NameServer has a new hold start with its site's server as a keeper, if there is just one. Any other joins by a write of its own.
+func (k *keeper) NameServer(r *booking.Request) {
 	if r.Op != booking.PutHold || r.Hold.Always || len(r.Hold.Resources) == 0 || !k.hasKeepers() {
 		return
 	}
 	var servers []schema.Keeper
-	for _, m := range k.members.dir.All() {
+	for _, m := range k.Directory.All() {
 		if m.Role == wire.Camp && m.Site == r.Hold.Site {
 			servers = append(servers, schema.Keeper{Name: m.Name, Key: k.keyOf(m.Name, k.told(m.Name).Credential())})
 		}
 	}
-	revoked := func(s schema.Keeper) bool { return k.db.revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
+	revoked := func(s schema.Keeper) bool { return k.Revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
 	if name := k.enrolled[r.Hold.Site]; name != "" && !slices.ContainsFunc(servers, func(s schema.Keeper) bool { return !revoked(s) }) {
 		servers = []schema.Keeper{{Name: name, Key: k.keyOf(name, schema.Credential{})}}
 	}
@@ -305,19 +293,19 @@ func (k *keeper) nameServer(r *booking.Request) {
 	}
 }
 
-// noteEnrolled is for a server that may not have linked to anybody yet when its site gets a hold.
-func (k *keeper) noteEnrolled(e Enrolled) {
+// NoteEnrolled is for a server that may not have linked to anybody yet when its site gets a hold.
+func (k *keeper) NoteEnrolled(key auth.Key, site string) {
 	if k.enrolled == nil {
 		k.enrolled = map[string]string{}
 	}
-	if e.Key.Role == wire.Camp {
-		k.enrolled[e.Site] = e.Key.Name
+	if key.Role == wire.Camp {
+		k.enrolled[site] = key.Name
 	}
 }
 
 // keyOf returns the latest key of a name, or zero. One that another has told of is the latest, unless this replica has met it too.
 func (k *keeper) keyOf(name string, told schema.Credential) (key schema.Credential) {
-	for _, met := range k.members.keys {
+	for _, met := range k.Host.KeysMet() {
 		if met.Name == name {
 			if key = met.Credential; key == told {
 				told = schema.Credential{}
@@ -329,6 +317,6 @@ func (k *keeper) keyOf(name string, told schema.Credential) (key schema.Credenti
 
 // told returns what the census has of a replica, or zero.
 func (k *keeper) told(name string) wire.Report {
-	r, _ := k.census.Of(name)
+	r, _ := k.Census.Of(name)
 	return r
 }

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/holds"
 	"emberline/internal/schema"
 	"emberline/internal/store/storetest"
 )
@@ -22,7 +23,7 @@ type heldCamp struct {
 
 const (
 	ridge     = "hq voter office\npost camp ridge\ne41 laptop ridge\n"
-	longDark  = cutOffAfter + 5*time.Second
+	longDark  = holds.CutOffAfter + 5*time.Second
 	longLight = 45 * time.Second
 )
 

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica/flush"
+	"emberline/internal/replica/holds"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -15,6 +16,9 @@ import (
 
 // heldFrom is a minute that is still to come by the rig's clock.
 const heldFrom = 40_000_000
+
+// lagMax is how long a commit may be on its way to a camp that gives covers.
+const lagMax = 5 * time.Second
 
 // serverWithAHold knows of a dormant hold of T-14 for its camp.
 func serverWithAHold(t *testing.T) *rig {
@@ -49,7 +53,7 @@ func (g *rig) expectCover(want bool, when string) {
 
 func TestARestartInTheDarkKeepsACampsCovers(t *testing.T) {
 	g := serverWithAHold(t)
-	g.pass(cutOffAfter+time.Second, nil)
+	g.pass(holds.CutOffAfter+time.Second, nil)
 	g.restart()
 	g.pass(20*time.Second, nil)
 	g.expectCover(true, "20 s after a restart in the dark")
@@ -62,7 +66,7 @@ func TestARestartInTheDarkKeepsACampsCovers(t *testing.T) {
 
 func TestAReplicaThatWasLowOnDiskCoversNothingUntilItHasCaughtUp(t *testing.T) {
 	g := serverWithAHold(t)
-	g.pass(cutOffAfter+time.Second, nil)
+	g.pass(holds.CutOffAfter+time.Second, nil)
 	g.disk.SetSpace(flush.Low)
 	g.expectCover(false, "low on disk")
 	missed := honestWrite(8, 1)
@@ -86,10 +90,11 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 			g.say(up, ahead)
 		})
 		g.drop(up)
-		g.pass(cutOffAfter+5*time.Second, nil)
+		g.pass(holds.CutOffAfter+5*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("behind by ", lag))
-		if (g.steward.loan != "") != covers {
-			t.Errorf("behind by %v, it lends its laptops %q", lag, g.steward.loan)
+		// A laptop that knows nothing of loans takes this word for one.
+		if absence := g.absenceTold(g.greeted(neighbour)); (absence == wire.CutOff) != covers {
+			t.Errorf("behind by %v, it tells its laptops %v", lag, absence)
 		}
 		g.restart()
 		g.pass(20*time.Second, nil)
@@ -113,6 +118,23 @@ func TestLagCountsFromWhenEachCommitWasHeardOf(t *testing.T) {
 	g.say(up, wire.Commits{Block: log.commitAll()[0]})
 	g.pass(lagMax-time.Second, talk)
 	g.drop(up)
-	g.pass(cutOffAfter+5*time.Second, nil)
+	g.pass(holds.CutOffAfter+5*time.Second, nil)
 	g.expectCover(false, "7 s behind")
+}
+
+// absenceTold returns what a link is next told about the camp's holds.
+func (g *rig) absenceTold(l *Link) wire.Absence {
+	told := only[wire.Status](g.sent(l))
+	return told[len(told)-1].Absence
+}
+
+// serverBelowKeepers has a hold, at the rules level at which it tells a voter whether it waits for a backlog.
+func serverBelowKeepers(t *testing.T) *rig {
+	g, log := install(t, server), newTestPrimary()
+	g.cfg.FirstLevel = booking.KeepersLevel - 1
+	hold := booking.Request{Op: booking.PutHold, Hold: &schema.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: schema.Window{End: 1000}}}
+	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+	log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
+	g.switchOn().commit(log.commitAll()[0])
+	return g
 }
