@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -40,7 +41,7 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 		}
 		sum, last := mix(uint64(v.key)<<32|uint64(v.version), uint64(v.status)<<32|uint64(v.bits&(tentative|touched))), v.key
 		if v.version != 0 {
-			last = key(v.version - 1)
+			last = ids.Key(v.version - 1)
 		}
 		if o.forecast.covered[last] {
 			sum++
@@ -52,7 +53,7 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 	}
 	for _, p := range o.board {
 		for h := range heads(p.notices) {
-			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(p.notices)+p.touched, uint64(p.key))
+			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(p.notices)+p.touched, uint64(p.Key))
 		}
 	}
 	return o.activity(owners, last, o.base, sums)
@@ -110,7 +111,7 @@ func (t *Tables) noteChange(x *labelIndex, o owner) {
 }
 
 // noteBooking is called before a booking gets an owner and slots in the place of others.
-func (t *Tables) noteBooking(k key, before, o owner, released, granted []grant) {
+func (t *Tables) noteBooking(k ids.Key, before, o owner, released, granted []grant) {
 	index := &t.names.owners.index
 	if *index == (listIndex{}) {
 		return
@@ -125,7 +126,7 @@ func (t *Tables) noteBooking(k key, before, o owner, released, granted []grant) 
 }
 
 // noteNotices is called before a key gets some notices in the place of others.
-func (t *Tables) noteNotices(k key, before, notices string) {
+func (t *Tables) noteNotices(k ids.Key, before, notices string) {
 	index := &t.names.owners.index
 	index.noteNotices(k, notices)
 	if x := index.labels[byOwner]; x != nil {

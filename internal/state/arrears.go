@@ -26,7 +26,7 @@ func (t *Tables) PaceSpilling(flood bool) {
 	} else if wasPutOff {
 		l.beginSweep()
 	}
-	l.sweepSome(t.names.ids)
+	l.sweepSome(t.names.ids.DropSpilled)
 }
 
 // beginSweep leaves out the young chunks, which will be due as they grow old.
@@ -37,12 +37,12 @@ func (l *ledger) beginSweep() {
 }
 
 // sweepSome spills some chunks. After the last it closes the gaps that they have left in the arena.
-func (l *ledger) sweepSome(ids *idTable) {
+func (l *ledger) sweepSome(onSpill spilledFunc) {
 	const chunksEach, chunksPerMove = 128, 8
 	left := chunksEach
 	for ; left > 0 && l.unswept > 0; l.unswept-- {
 		if c := &l.chunks[l.unswept-1]; c.wantsSpilling() || c.dead > 0 && (c.lastBatch == 0 || l.Eager) {
-			l.spill(l.unswept-1, ids)
+			l.spill(l.unswept-1, onSpill)
 			left--
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // or is cmp.Or for two texts, in a quarter of the time.
@@ -33,10 +34,10 @@ func (v *view) checkFree(c *change, e *schema.Effect) error {
 }
 
 // firstTaken returns the first of a booking's new slots that overlaps another booking's or an earlier one of its own, or -1.
-func (v *view) firstTaken(k key, grants []grant) int {
+func (v *view) firstTaken(k ids.Key, grants []grant) int {
 	for i, g := range grants {
 		clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
-		if v.rows.claimant(g.resource, g.Window, k) != noKey || slices.ContainsFunc(grants[:i], clashes) {
+		if v.rows.claimant(g.resource, g.Window, k) != ids.None || slices.ContainsFunc(grants[:i], clashes) {
 			return i
 		}
 	}
@@ -81,19 +82,19 @@ func isWithin(grants, had []grant) bool {
 }
 
 // taker returns the last write that gave an active booking time which it did not have.
-func (v *view) taker(k key, r record) key {
+func (v *view) taker(k ids.Key, r record) ids.Key {
 	if r.version == 0 {
 		return k
-	} else if edit := v.rows.record(key(r.version - 1)); edit.version != 0 {
-		return key(edit.version - 1)
+	} else if edit := v.rows.record(ids.Key(r.version - 1)); edit.version != 0 {
+		return ids.Key(edit.version - 1)
 	}
-	return key(r.version - 1)
+	return ids.Key(r.version - 1)
 }
 
 // TakenBy implements Reader.
 func (v *view) TakenBy(booking string) string {
 	if k, r := v.find(booking); r.status == schema.StatusActive {
-		return v.names.ids.id(v.taker(k, r))
+		return v.names.ids.ID(v.taker(k, r))
 	}
 	return booking
 }
@@ -120,7 +121,7 @@ func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []grant) {
 }
 
 // setRow gives the record of k the labels, the status and the version of a row, and no open answer.
-func (r *record) setRow(labels owner, status schema.Status, k, version key) {
+func (r *record) setRow(labels owner, status schema.Status, k, version ids.Key) {
 	r.owner, r.status, r.version, r.source, r.seq = labels, status, 0, 0, 0
 	if r.bits &^= cancelled; status.HasEnded() {
 		r.bits |= cancelled
@@ -139,14 +140,14 @@ func (v *view) Row(id string) (schema.Row, bool) {
 	return v.rowOf(id, k, r), true
 }
 
-func (v *view) rowOf(id string, k key, r record) schema.Row {
+func (v *view) rowOf(id string, k ids.Key, r record) schema.Row {
 	l := v.names.owners.unpack(r.owner)
 	row := schema.Row{ID: id, Labels: l.Labels, By: cmp.Or(l.maker, l.Owner), Noted: cmp.Or(l.noted, id), Status: r.status, Version: id, Slots: v.export(v.slotsOf(k, r)), Made: 0, Request: strings.Clone(v.rows.extra(requests, k))}
 	if !r.is(tentative) && uint64(r.order) <= v.season.Commit {
 		row.Made = r.order
 	}
 	if r.version != 0 {
-		row.Version = v.names.ids.id(key(r.version - 1))
+		row.Version = v.names.ids.ID(ids.Key(r.version - 1))
 	}
 	return row
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -16,7 +17,7 @@ type bookingSearch struct {
 	selection selection
 	resources map[resourceNumber]bool // nil for all
 	lengths   *slotLengths
-	list      *shortlist[key]
+	list      *shortlist[ids.Key]
 }
 
 // claimCost is how many keys of the index can be checked in the time of one claim or calendar, since those lie at random.
@@ -24,7 +25,7 @@ const claimCost = 4
 
 // Bookings implements Reader.
 func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next *Cursor) {
-	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: newShortlist(after, limit, v.names.ids.id)}
+	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: newShortlist(after, limit, v.names.ids.ID)}
 	if len(f.Resources) > 0 {
 		s.resources = map[resourceNumber]bool{}
 	}
@@ -33,12 +34,12 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 			s.resources[n] = true
 		}
 	}
-	budget := v.names.ids.count() / claimCost
+	budget := v.names.ids.Count() / claimCost
 	if len(s.selection) > 0 {
 		budget = s.selection[0].bookings.count / claimCost
 	}
 	if !s.byCalendars(budget) {
-		if s.list = newShortlist(after, limit, v.names.ids.id); len(s.selection) > 0 {
+		if s.list = newShortlist(after, limit, v.names.ids.ID); len(s.selection) > 0 {
 			s.among(v.holdersIn(s.selection))
 		} else {
 			s.among(v.holders(s.orders))
@@ -46,7 +47,7 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 	}
 	keys, next := s.list.page()
 	for _, k := range keys {
-		page = append(page, v.booking(v.names.ids.id(k), k, v.rows.record(k)))
+		page = append(page, v.booking(v.names.ids.ID(k), k, v.rows.record(k)))
 	}
 	return page, next
 }
@@ -98,7 +99,7 @@ func (s *bookingSearch) considerClaim(n resourceNumber, c claim) {
 }
 
 // among looks at some active bookings. Most are ruled out by their records alone.
-func (s *bookingSearch) among(holders iter.Seq2[key, record]) {
+func (s *bookingSearch) among(holders iter.Seq2[ids.Key, record]) {
 	for k, r := range holders {
 		only := r.firstSlot()
 		switch {
@@ -117,7 +118,7 @@ func (s *bookingSearch) among(holders iter.Seq2[key, record]) {
 }
 
 // firstInWindow returns the slot whose place a booking takes in the list.
-func (s *bookingSearch) firstInWindow(k key, r record) (first grant, ok bool) {
+func (s *bookingSearch) firstInWindow(k ids.Key, r record) (first grant, ok bool) {
 	for _, g := range s.slotsOf(k, r) {
 		if s.counts(g.resource) && g.Overlaps(s.Window) && (!ok || g.Start < first.Start || g.Start == first.Start && g.resource < first.resource) {
 			first, ok = g, true
@@ -131,13 +132,13 @@ const steadyFinal = 1 << 32
 
 // rank orders a steady list by the commits that made the bookings. Those that have none yet come first, so a booking
 // can only move ahead of a reader, and never behind.
-func (s *bookingSearch) rank(k key, r record, start schema.Minute) uint64 {
+func (s *bookingSearch) rank(k ids.Key, r record, start schema.Minute) uint64 {
 	if !s.Steady {
 		return uint64(start)
 	} else if r.is(known) && !r.is(tentative) {
 		return steadyFinal + uint64(r.order)
 	}
-	return xxhash.Sum64String(s.names.ids.id(k)) >> 32
+	return xxhash.Sum64String(s.names.ids.ID(k)) >> 32
 }
 
 // orders returns the first and the last commit whose booking may still get onto the page.
@@ -150,7 +151,7 @@ func (s *bookingSearch) orders() (from, to uint32) {
 }
 
 // slotsOf returns the slots of k in scratch space.
-func (v *view) slotsOf(k key, r record) []grant {
+func (v *view) slotsOf(k ids.Key, r record) []grant {
 	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
 	return v.slots
 }

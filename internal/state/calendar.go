@@ -11,12 +11,13 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A claim is the slot that a booking has in the calendar of one resource.
 type claim struct {
 	schema.Window
-	booking key
+	booking ids.Key
 }
 
 // A calendar lists the claims of one resource in order of time. They never overlap.
@@ -56,7 +57,7 @@ var wideClaims = claimFormat{endShift: 32, extraWords: 1}
 
 // formatFor returns a format for some claims, and for those that are likely to follow.
 func formatFor(claims []claim) claimFormat {
-	first, last, longest, topKey := schema.MinuteMax, schema.Minute(0), schema.Minute(0), key(0)
+	first, last, longest, topKey := schema.MinuteMax, schema.Minute(0), schema.Minute(0), ids.Key(0)
 	for _, h := range claims {
 		first, last, longest, topKey = min(first, h.End), max(last, h.End), max(longest, h.End-h.Start), max(topKey, h.booking)
 	}
@@ -87,9 +88,9 @@ func (f *claimFormat) window(word uint64) schema.Window {
 }
 
 func (f *claimFormat) read(words []uint64) claim {
-	h := claim{f.window(words[0]), key(words[0] & (1<<(f.lengthShift&63) - 1))}
+	h := claim{f.window(words[0]), ids.Key(words[0] & (1<<(f.lengthShift&63) - 1))}
 	if f.extraWords > 0 {
-		h.booking = key(words[1])
+		h.booking = ids.Key(words[1])
 	}
 	return h
 }
@@ -168,14 +169,14 @@ func (c *calendar) appendDuring(claims []claim, w schema.Window, limit int) []cl
 	return claims
 }
 
-// claimant returns the first booking other than self that has part of w, or noKey.
-func (c *calendar) claimant(w schema.Window, self key) key {
+// claimant returns the first booking other than self that has part of w, or None.
+func (c *calendar) claimant(w schema.Window, self ids.Key) ids.Key {
 	for h := range c.during(w) {
 		if h.booking != self {
 			return h.booking
 		}
 	}
-	return noKey
+	return ids.None
 }
 
 // find returns a claim that must exist, and its place.
@@ -204,7 +205,7 @@ func (c *calendar) addIfFree(h claim) bool {
 	}
 	if c.fill(c.gapFor(h.Window), h) {
 		return true
-	} else if c.claimant(h.Window, noKey) != noKey {
+	} else if c.claimant(h.Window, ids.None) != ids.None {
 		return false
 	}
 	n, at := c.seek(h.End - 1)

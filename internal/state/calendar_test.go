@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // The claims lie in clusters that are ever further apart, under ever higher keys, so the calendar goes through its formats.
@@ -25,12 +26,12 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 	for step := range 20_000 {
 		clusters = clusters[:min(1+step/2200, cap(clusters))]
 		start := minute()
-		h := claim{schema.Window{Start: start, End: start + 1 + schema.Minute(rng.IntN(expect.OneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
+		h := claim{schema.Window{Start: start, End: start + 1 + schema.Minute(rng.IntN(expect.OneOf(rng, 9, 9, 9, 900)))}, ids.Key(step << (step / 1200))}
 		if growing := step/4000%2 == 0; !growing && len(claims) > 0 {
 			i := rng.IntN(len(claims))
 			c.remove(claims[i].Start)
 			claims = slices.Delete(claims, i, i+1)
-		} else if c.claimant(h.Window, noKey) == noKey {
+		} else if c.claimant(h.Window, ids.None) == ids.None {
 			c.add(h)
 			claims = slices.Insert(claims, after(start), h)
 		}

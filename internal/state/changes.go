@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -51,7 +52,7 @@ type ChangeList struct {
 
 // A finding is a change that has yet to be spelled out.
 type finding struct {
-	key       key
+	key       ids.Key
 	owner     owner
 	tentative bool
 	past      bool
@@ -60,7 +61,7 @@ type finding struct {
 
 // Changes implements Reader.
 func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (list ChangeList) {
-	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.id(c.key) + " " + v.names.owners.name(c.owner) })
+	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.name(c.owner) })
 	note := func(c finding, content uint64) {
 		if c.tentative {
 			content++
@@ -87,7 +88,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 	owners := v.selection(f.Labels)
 	var join *joiner
 	if f.Joined && v.names.numbered {
-		join = &joiner{v, map[key][]listed{}, map[key]listed{}}
+		join = &joiner{v, map[ids.Key][]listed{}, map[ids.Key]listed{}}
 	}
 	for p := range v.postingsIn(owners) {
 		for h := range heads(p.notices) {
@@ -95,7 +96,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 				continue
 			}
 			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
-			if c := (finding{key: p.key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
+			if c := (finding{key: p.Key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
 				kind := v.listedKind(c, h.kind, h.cause())
 				note(c, xxhash.Sum64String(p.notices)+uint64(kind)<<1)
 				if join == nil || !join.holdsBack(listed{c, kind, h.span}) {
@@ -111,7 +112,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 			}
 		}
 	}
-	v.eachStranded(owners, f.Window, func(k key, r record, span schema.Window, slots []grant) {
+	v.eachStranded(owners, f.Window, func(k ids.Key, r record, span schema.Window, slots []grant) {
 		name, changed := v.names.owners.name(r.owner), false
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
@@ -139,7 +140,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 	return list
 }
 
-func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
+func (v *view) hasNewOutage(k ids.Key, name string, slots []grant) bool {
 	news, _ := v.outagesOf(k, name, slots)
 	return len(news) > 0
 }
@@ -156,7 +157,7 @@ func (v *view) cannotDescribe(c finding) bool {
 		lacks = c.tentative && v.names.owners.name(r.owner) != v.names.owners.name(c.owner) &&
 			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && endOfGrants(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
-	return lacks && v.Forgot(v.names.ids.id(c.key)) != No
+	return lacks && v.Forgot(v.names.ids.ID(c.key)) != No
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
@@ -171,7 +172,7 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners selection, within schema.Window, f func(k key, r record, span schema.Window, slots []grant)) {
+func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r record, span schema.Window, slots []grant)) {
 	if len(owners) > 0 && owners[0].bookings.count <= claimCost*len(v.fleet.members) {
 		for k, r := range v.holdersIn(owners) {
 			if !r.is(several) && !v.fleet.members[r.firstSlot().resource].downDuring(schema.Window{Start: r.start, End: schema.MinuteMax}) {
@@ -185,7 +186,7 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k key
 		return
 	}
 	var claims []claim
-	one, seen := make([]grant, 1), map[key]bool{}
+	one, seen := make([]grant, 1), map[ids.Key]bool{}
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
@@ -240,7 +241,7 @@ func (v *view) spell(found finding) Change {
 	k, labels := found.key, v.names.owners.labels(found.owner)
 	n := v.notice(k, labels.Owner)
 	c := Change{
-		Booking: v.names.ids.id(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
+		Booking: v.names.ids.ID(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
 		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head, Told: v.telling(found),
 	}
 	var out outage

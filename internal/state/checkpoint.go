@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
@@ -51,7 +52,7 @@ func transferTables(t *tape.Tape, s *Tables) {
 	}
 	tape.Word(t, &s.level)
 	transferSeason(t, s)
-	transferIDs(t, s.names.ids)
+	ids.Transfer(t, s.names.ids)
 	transferLedger(t, &s.ledger)
 	intern.Transfer(t, &s.names.owners.names)
 	transferRevocations(t, &s.revoked)
@@ -78,42 +79,6 @@ func transferTables(t *tape.Tape, s *Tables) {
 	transferHolds(t, s)
 	transferEntries(t, s)
 	t.Long(&s.sum) // last, since loading those adds to it
-}
-
-func transferIDs(t *tape.Tape, ids *idTable) {
-	tape.List(t, &ids.pages, func(p *page) {
-		tape.Word(t, &p.number)
-		tape.Word(t, &p.client)
-		tape.Word(t, &p.used)
-	})
-	tape.List(t, &ids.clients, func(c *client) {
-		tape.Word(t, &c.latest)
-		tape.Word(t, &c.latestNumber)
-		tape.List(t, &c.pages, func(p *uint32) { tape.Word(t, p) })
-	})
-	tape.Word(t, &ids.loosePage)
-	intern.Transfer(t, &ids.clientNames)
-
-	transferLoose(t, &ids.loose)
-}
-
-// transferLoose leaves out the index, which depends on this process's seed.
-func transferLoose(t *tape.Tape, l *looseIDs) {
-	var group uint32
-	tape.List(t, &l.groups, func(g *looseGroup) {
-		whole, dropped := l.whole(g), g.dropped
-		t.Text(&whole)
-		tape.Word(t, &g.first)
-		if tape.Word(t, &dropped); t.Loading() {
-			g.spellings = whole
-			for _, spelling := range spellingsIn(whole, 0) {
-				l.enter(spelling, intern.HashOf(spelling))
-			}
-			l.drop(group, dropped)
-		}
-		group++
-		t.Flush()
-	})
 }
 
 func transferLedger(t *tape.Tape, l *ledger) {

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // The rules give a request a second unit where both were promised, or where they can't tell that two books mean the same.
@@ -29,10 +30,10 @@ type Doubles struct {
 	v       *view
 	future  schema.Window
 	lengths *slotLengths
-	index   *numberIndex     // if it is set, the maps have only its suspects
-	first   map[uint64]key   // by a hash of the owner and the number
-	others  map[uint64][]key // few numbers have any
-	marked  map[string][]key // by the name of the request, with the booking that fills it
+	index   *numberIndex         // if it is set, the maps have only its suspects
+	first   map[uint64]ids.Key   // by a hash of the owner and the number
+	others  map[uint64][]ids.Key // few numbers have any
+	marked  map[string][]ids.Key // by the name of the request, with the booking that fills it
 }
 
 func ownedNumber(owner, number string) uint64 {
@@ -41,7 +42,7 @@ func ownedNumber(owner, number string) uint64 {
 
 // Doubles implements Reader.
 func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
-	d := &Doubles{v: v, future: schema.Window{Start: max(now, v.season.Before), End: schema.MinuteMax}, first: map[uint64]key{}, others: map[uint64][]key{}, marked: map[string][]key{}}
+	d := &Doubles{v: v, future: schema.Window{Start: max(now, v.season.Before), End: schema.MinuteMax}, first: map[uint64]ids.Key{}, others: map[uint64][]ids.Key{}, marked: map[string][]ids.Key{}}
 	if !v.names.numbered {
 		return d
 	}
@@ -64,22 +65,22 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 }
 
 // isNumbered reports whether a booking is active, was given a number, and may have time to come.
-func (d *Doubles) isNumbered(k key) bool {
+func (d *Doubles) isNumbered(k ids.Key) bool {
 	r := d.v.rows.holder(k)
 	mayBeToCome := r.is(active) && (r.is(several) || d.lengths.mayReach(r.firstSlot(), d.future.Start))
 	return mayBeToCome && r.status == schema.StatusActive && d.v.rows.extra(requests, k) != ""
 }
 
-func (d *Doubles) numberOf(k key) string { return schema.Undoubled(d.v.numberOf(k)) }
+func (d *Doubles) numberOf(k ids.Key) string { return schema.Undoubled(d.v.numberOf(k)) }
 
-func (d *Doubles) ownerOf(k key) string { return d.v.names.owners.name(d.v.rows.holder(k).owner) }
+func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.name(d.v.rows.holder(k).owner) }
 
-func (d *Doubles) add(k key, l schema.Labels) {
+func (d *Doubles) add(k ids.Key, l schema.Labels) {
 	number := d.numberOf(k)
 	if number != d.v.numberOf(k) {
 		name := string(schema.AppendRequestName(nil, l.Incident, number))
 		if filler, fills := d.v.rival(&schema.Row{Labels: l, Request: number}, true); fills && d.marked[name] == nil {
-			d.marked[name] = []key{filler}
+			d.marked[name] = []ids.Key{filler}
 		}
 		d.marked[name] = append(d.marked[name], k)
 	}
@@ -89,27 +90,27 @@ func (d *Doubles) add(k key, l schema.Labels) {
 		return
 	}
 	d.first[n] = k
-	if named := d.named(l.Owner, number); named != noKey {
-		d.others[n] = []key{named}
+	if named := d.named(l.Owner, number); named != ids.None {
+		d.others[n] = []ids.Key{named}
 	}
 }
 
-// named returns an owner's active booking that was given no number, and whose id is spelt like one, or else noKey.
-func (d *Doubles) named(owner, number string) key {
+// named returns an owner's active booking that was given no number, and whose id is spelt like one, or else None.
+func (d *Doubles) named(owner, number string) ids.Key {
 	for _, id := range idsSpeltLike(number) {
 		k := d.v.keyOf(id)
 		if r := d.v.rows.holder(k); r.is(active) && r.status == schema.StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
 			return k
 		}
 	}
-	return noKey
+	return ids.None
 }
 
 // owned returns an owner's bookings under a number.
-func (d *Doubles) owned(owner, number string) (keys []key) {
+func (d *Doubles) owned(owner, number string) (keys []ids.Key) {
 	n := ownedNumber(owner, number)
 	first, known := d.first[n]
-	all := append([]key{first}, d.others[n]...)
+	all := append([]ids.Key{first}, d.others[n]...)
 	if !known {
 		all[0] = d.named(owner, number)
 	}
@@ -119,7 +120,7 @@ func (d *Doubles) owned(owner, number string) (keys []key) {
 		}
 	}
 	for _, k := range all {
-		if d.v.spend(workPerRow); k != noKey && d.ownerOf(k) == owner && schema.NumberKey(d.numberOf(k)) == schema.NumberKey(number) {
+		if d.v.spend(workPerRow); k != ids.None && d.ownerOf(k) == owner && schema.NumberKey(d.numberOf(k)) == schema.NumberKey(number) {
 			keys = append(keys, k)
 		}
 	}
@@ -133,12 +134,12 @@ type stint struct {
 }
 
 // stints returns the time to come of some bookings, by start.
-func (d *Doubles) stints(keys []key) (stints []stint) {
+func (d *Doubles) stints(keys []ids.Key) (stints []stint) {
 	for _, k := range keys {
 		d.v.spend(workPerRow)
 		for _, g := range d.v.slotsOf(k, d.v.rows.holder(k)) {
 			if g.Overlaps(d.future) {
-				stints = append(stints, stint{schema.Window{Start: max(g.Start, d.future.Start), End: g.End}, d.v.names.ids.id(k)})
+				stints = append(stints, stint{schema.Window{Start: max(g.Start, d.future.Start), End: g.End}, d.v.names.ids.ID(k)})
 			}
 		}
 	}
@@ -151,7 +152,7 @@ func (d *Doubles) stints(keys []key) (stints []stint) {
 // Soonest returns the first doubles of which a filter selects any booking, and counts the rest.
 func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int) {
 	list := newShortlist(Cursor{}, limit, func(bookings []string) string { return strings.Join(bookings, " ") })
-	consider := func(keys []key) {
+	consider := func(keys []ids.Key) {
 		bookings, from := overlapping(d.stints(keys))
 		if slices.ContainsFunc(bookings, func(id string) bool { return d.selects(f, d.v.keyOf(id)) }) {
 			list.add(uint64(from), bookings)
@@ -162,7 +163,7 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 		consider(d.owned(d.ownerOf(d.first[n]), strings.Clone(d.numberOf(d.first[n]))))
 	}
 	for _, keys := range d.marked {
-		if slices.ContainsFunc(keys, func(k key) bool { return d.ownerOf(k) != d.ownerOf(keys[0]) }) {
+		if slices.ContainsFunc(keys, func(k ids.Key) bool { return d.ownerOf(k) != d.ownerOf(keys[0]) }) {
 			consider(keys)
 		}
 	}
@@ -174,7 +175,7 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 	return page, more - len(page)
 }
 
-func (d *Doubles) selects(f UnfilledFilter, k key) bool {
+func (d *Doubles) selects(f UnfilledFilter, k ids.Key) bool {
 	r := d.v.rows.holder(k)
 	l := d.v.names.owners.labels(r.owner)
 	has := func(kind labelKind) bool {

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A numberIndex finds the few bookings that may be doubles, so that a list need not look at all that have a number. Like the rest
@@ -12,20 +13,20 @@ type numberIndex struct {
 	unfiled []ownedKey
 	dropped bool // too many were unfiled, so the next list begins another index
 
-	first    map[uint32]key // by a hash of an owner and a number, the first booking that had both
-	suspects sparseKeys     // have shared those with another booking, or are marked as doubles
+	first    map[uint32]ids.Key // by a hash of an owner and a number, the first booking that had both
+	suspects sparseKeys         // have shared those with another booking, or are marked as doubles
 }
 
 // An ownedKey is a booking with an owner that it has had.
 type ownedKey struct {
-	key
+	ids.Key
 	owner
 }
 
 // unfiledMax bounds what the commits between two lists leave behind, at 8 MB.
 const unfiledMax = 1 << 20
 
-func (x *numberIndex) note(k key, o owner) {
+func (x *numberIndex) note(k ids.Key, o owner) {
 	if x.dropped = x.dropped || len(x.unfiled) >= unfiledMax+len(x.first); !x.dropped {
 		x.unfiled = append(x.unfiled, ownedKey{k, o})
 	}
@@ -45,7 +46,7 @@ func (x *numberIndex) addRows(t *Tables) {
 func (v *view) numberIndex() *numberIndex {
 	index := &v.names.owners.index
 	if index.numbers == nil || index.numbers.dropped {
-		index.numbers = &numberIndex{first: map[uint32]key{}}
+		index.numbers = &numberIndex{first: map[uint32]ids.Key{}}
 	}
 	x := index.numbers
 	v.slotLengths() // which completes both parts, so a list that starts again on a snapshot builds each only once
@@ -55,8 +56,8 @@ func (v *view) numberIndex() *numberIndex {
 	}
 	// Other readers may take some meanwhile. They move only the last, which this one has passed.
 	for i := len(x.unfiled) - 1; i >= 0; i = min(i, len(x.unfiled)) - 1 {
-		if noted := x.unfiled[i]; committed.rows.record(noted.key).isBooking() { // or else these tables are older than its commit
-			x.file(committed, noted.key, noted.owner)
+		if noted := x.unfiled[i]; committed.rows.record(noted.Key).isBooking() { // or else these tables are older than its commit
+			x.file(committed, noted.Key, noted.owner)
 			x.unfiled[i] = x.unfiled[len(x.unfiled)-1]
 			x.unfiled = x.unfiled[:len(x.unfiled)-1]
 		}
@@ -71,7 +72,7 @@ func (v *view) numberIndex() *numberIndex {
 	return x
 }
 
-func (x *numberIndex) file(v *view, k key, o owner) {
+func (x *numberIndex) file(v *view, k ids.Key, o owner) {
 	given := v.numberOf(k)
 	number := schema.Undoubled(given)
 	hash := uint32(ownedNumber(v.names.owners.name(o), number))

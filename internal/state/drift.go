@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/ids"
 )
 
 // A Drift is where an overlay may differ from the state in which the next steps of an earlier one were made: by the
@@ -197,5 +198,5 @@ func (a *area) has(v geo.Vector) bool { return a.centre.DistanceTo(v) <= a.reach
 
 // wouldYield reports false if a search would pass over a resource wherever that was.
 func (a *area) wouldYield(v *view, n resourceNumber) bool {
-	return v.fleet.members[n].kindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == noKey)
+	return v.fleet.members[n].kindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == ids.None)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // This file has the arithmetic of duty limits. Package booking says whom they bind.
@@ -41,7 +42,7 @@ func (v *view) Booked(times []schema.Window, resource string, w schema.Window, e
 	if !ok {
 		return times
 	}
-	others := append(make([]key, 0, 4), v.keyOf(except))
+	others := append(make([]ids.Key, 0, 4), v.keyOf(except))
 	for _, id := range also {
 		others = append(others, v.keyOf(id))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A result that comes ahead of the log was computed for another state than the view's. Each of the two has answers
@@ -15,7 +16,7 @@ import (
 
 // A party is one name's part in a booking, as the view had it before a step.
 type party struct {
-	key
+	ids.Key
 	had    schema.Notice
 	status schema.Status
 	slots  []schema.Slot
@@ -24,14 +25,14 @@ type party struct {
 	exact bool           // the view shows that row as it is stated
 }
 
-func (o *Overlay) partyOf(k key, name string) party {
-	p := party{key: k, had: o.notice(k, name)}
+func (o *Overlay) partyOf(k ids.Key, name string) party {
+	p := party{Key: k, had: o.notice(k, name)}
 	p.status, p.slots = o.standingFor(k, name)
 	return p
 }
 
 // addParties notes the owner that a booking has in the view, and the one that an effect gives it. It returns those.
-func (o *Overlay) addParties(c *change, k key, row *schema.Effect) []party {
+func (o *Overlay) addParties(c *change, k ids.Key, row *schema.Effect) []party {
 	from, owner := len(o.parties), cmp.Or(row.Owner, c.By)
 	o.parties = append(o.parties, o.partyOf(k, owner))
 	if r := o.record(k); r.hasRow() && o.names.owners.name(r.owner) != owner {
@@ -47,7 +48,7 @@ func (o *Overlay) addParties(c *change, k key, row *schema.Effect) []party {
 func (o *Overlay) mergeNotice(c *change, e *schema.Effect) {
 	k, name := o.keyIn(c, e.Notice.Booking), cmp.Or(e.Notice.Owner, c.By)
 	var p party
-	if i := slices.IndexFunc(o.parties, func(p party) bool { return p.key == k && p.had.Owner == name }); i >= 0 {
+	if i := slices.IndexFunc(o.parties, func(p party) bool { return p.Key == k && p.had.Owner == name }); i >= 0 {
 		p = o.parties[i]
 		o.parties = slices.Delete(o.parties, i, i+1)
 	} else {
@@ -85,7 +86,7 @@ func (o *Overlay) mergeRest(c *change) {
 		case !p.row.Known || p.had.Owner != cmp.Or(p.row.Owner, c.By) || p.isAfter(c):
 			o.list(p, p.had)
 		case !p.isStatedBy(c):
-			a := schema.Answer{Position: c.Position, Commit: c.commit, Slots: p.row.Slots, OfBook: p.key == c.key, To: c.Given}
+			a := schema.Answer{Position: c.Position, Commit: c.commit, Slots: p.row.Slots, OfBook: p.Key == c.key, To: c.Given}
 			if !a.OfBook {
 				a.Request = schema.NameHash(c.id)
 			}
@@ -169,7 +170,7 @@ func (p *party) addTo(stated, had *schema.Answer) {
 
 // list posts a notice with the kind that its answers and the view's row give it. It is tentative, unless the view has it so already.
 func (o *Overlay) list(p *party, n schema.Notice) {
-	status, now := o.standingFor(p.key, n.Owner)
+	status, now := o.standingFor(p.Key, n.Owner)
 	if len(n.Answers) == 0 {
 		if p.row != nil && p.row.Made != 0 && uint64(p.row.Made) <= o.Base() {
 			return // the base would have kept a change
@@ -195,11 +196,11 @@ func (o *Overlay) list(p *party, n schema.Notice) {
 	if status == 0 && len(p.had.Answers) > 0 {
 		n.Labels = p.had.Labels
 	}
-	if posted := o.notice(p.key, n.Owner); unmoved && slices.Equal(posted.Append(make([]byte, 0, 128)), n.Append(make([]byte, 0, 128))) {
+	if posted := o.notice(p.Key, n.Owner); unmoved && slices.Equal(posted.Append(make([]byte, 0, 128)), n.Append(make([]byte, 0, 128))) {
 		return
 	}
 	was := o.tentative
 	o.tentative = true
-	o.post(p.key, &n)
+	o.post(p.Key, &n)
 	o.tentative = was
 }

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A booking's record has only the commit of its book. For its history, the tables list the booking and the commit
 // of every other write that is about it.
 
-func (t *Tables) noteEdit(booking key, commit uint64) {
+func (t *Tables) noteEdit(booking ids.Key, commit uint64) {
 	t.writes.key(booking)
 	t.edits.Append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), commit<<32|uint64(booking)), t.ledger.Policy)
 }
@@ -23,7 +24,7 @@ func (v *view) noteEdits(c *change) {
 	}
 	note := func(id string) {
 		if id != "" {
-			t.noteEdit(t.names.ids.intern(id), c.commit)
+			t.noteEdit(t.names.ids.Intern(id), c.commit)
 		}
 	}
 	last := c.Booking()
@@ -41,7 +42,7 @@ type editIndex struct {
 	filters [][128]uint64 // a booking's bits are in one word
 }
 
-func editProbe(k key) (word, bits uint64) {
+func editProbe(k ids.Key) (word, bits uint64) {
 	h := mix(uint64(k), 0)
 	return h >> 57, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
@@ -57,7 +58,7 @@ func (t *Tables) History(id string) (commits []uint64) {
 	}
 	search := func(batch string) {
 		for in := schema.ReadRow(batch); in.Rest() != ""; {
-			if booking, commit := key(in.Fixed32()), in.Fixed32(); booking == k {
+			if booking, commit := ids.Key(in.Fixed32()), in.Fixed32(); booking == k {
 				commits = append(commits, uint64(commit))
 			}
 		}
@@ -93,7 +94,7 @@ func (t *Tables) editIndex(more int) *editIndex {
 		n := len(x.batches)
 		x.batches, x.filters = append(x.batches, t.edits.Places()[n]), append(x.filters, [128]uint64{})
 		for in := schema.ReadRow(t.ledger.File.Get(x.batches[n])); in.Rest() != ""; in.Fixed32() {
-			word, bits := editProbe(key(in.Fixed32()))
+			word, bits := editProbe(ids.Key(in.Fixed32()))
 			x.filters[n][word] |= bits
 		}
 		t.spend(workPerBatch / 32)

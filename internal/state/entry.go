@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // An entry is all that the ledger has of one key: its record, and the parts that only some keys have.
@@ -96,7 +97,7 @@ func partAt(annex []byte, at int) (part string, end int) {
 }
 
 // load needs an entry that is zero.
-func (l *ledger) load(k key, e *entry) {
+func (l *ledger) load(k ids.Key, e *entry) {
 	if l.isSpilled(k) {
 		s := l.fromSpillFile(k)
 		e.record = s.record
@@ -117,7 +118,7 @@ func (l *ledger) load(k key, e *entry) {
 }
 
 // store takes an entry that was loaded for this key, or a new one for a key that has nothing. It uses the entry up.
-func (l *ledger) store(k key, e *entry) {
+func (l *ledger) store(k ids.Key, e *entry) {
 	if e.has|e.apart == 0 && e.annex == 0 {
 		l.storeRecord(k, &e.record, 0, annexHeadBytes)
 		return
@@ -142,7 +143,7 @@ func (l *ledger) store(k key, e *entry) {
 }
 
 type partKey struct {
-	key  key
+	key  ids.Key
 	kind partKind
 }
 

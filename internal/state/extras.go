@@ -1,6 +1,10 @@
 package state
 
-import "iter"
+import (
+	"iter"
+
+	"emberline/internal/state/ids"
+)
 
 // An extraKind is a short row that some keys have, and of which an overlay only keeps a copy.
 type extraKind uint8
@@ -23,17 +27,17 @@ func (kind extraKind) part() partKind { return firstExtra + partKind(kind) }
 
 type extraKey struct {
 	kind extraKind
-	key
+	ids.Key
 }
 
-func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, kind.part()) }
+func (t *Tables) extra(kind extraKind, k ids.Key) string { return t.ledger.part(k, kind.part()) }
 
-func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
+func (t *Tables) setExtra(kind extraKind, k ids.Key, row []byte) {
 	t.writes.key(k)
 	t.ledger.setPart(k, kind.part(), row)
 }
 
-func (o *Overlay) extra(kind extraKind, k key) string {
+func (o *Overlay) extra(kind extraKind, k ids.Key) string {
 	o.reads.key(k)
 	if row, ok := o.extras[extraKey{kind, k}]; ok {
 		return row
@@ -41,7 +45,7 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 	return o.base.extra(kind, k)
 }
 
-func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
+func (o *Overlay) setExtra(kind extraKind, k ids.Key, row []byte) {
 	text := string(row)
 	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
 	setUndoably(o, &o.extras, extraKey{kind, k}, text)
@@ -61,9 +65,9 @@ func setUndoably[K comparable, V any](o *Overlay, m *map[K]V, k K, value V) {
 }
 
 // allExtras yields those of one kind, in the order of their keys.
-func (t *Tables) allExtras(kind extraKind) iter.Seq2[key, string] {
-	return func(yield func(key, string) bool) {
-		for k := range key(len(t.ledger.pages) * pageSize) {
+func (t *Tables) allExtras(kind extraKind) iter.Seq2[ids.Key, string] {
+	return func(yield func(ids.Key, string) bool) {
+		for k := range ids.Key(len(t.ledger.pages) * ids.PageSize) {
 			if row := t.extra(kind, k); row != "" && !yield(k, row) {
 				return
 			}

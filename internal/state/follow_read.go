@@ -4,6 +4,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 )
 
 // readChange sets f.current as read and findKeys would from the text of a commit, but for fields that its effects don't use.
@@ -30,7 +31,7 @@ func (f *follower) readFirstEffect(s *followStep, e *schema.Effect) bool {
 		in = schema.ReadRow(f.from.Tail(s.Commit))
 	}
 	if s.Has(numbered.FormPut) {
-		e.Kind, e.Resource.ID, c.booking = schema.PutResource, g.Text(numbered.ResourceTerm, s.Target), noKey
+		e.Kind, e.Resource.ID, c.booking = schema.PutResource, g.Text(numbered.ResourceTerm, s.Target), ids.None
 		in.ResourceFields(&e.Resource)
 		return in.Done() && c.MayHave(e)
 	}

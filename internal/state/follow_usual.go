@@ -4,6 +4,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 )
 
 // Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
@@ -110,7 +111,7 @@ func (f *follower) noteClient(s *followStep) {
 }
 
 // loadUsual reports whether a booking has a row, and no part that an edit would have to look into.
-func (f *follower) loadUsual(k key, e *entry) bool {
+func (f *follower) loadUsual(k ids.Key, e *entry) bool {
 	if f.ledger.isSpilled(k) {
 		return false
 	} else if f.ledger.load(k, e); !e.hasRow() || e.parts[needs.part()] != "" {
@@ -140,7 +141,7 @@ func (f *follower) addWord(s *followStep, e *entry) {
 		return
 	}
 	id, labels := or(u.booking, u.id), schema.Labels{Owner: u.by, Incident: f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident)}
-	if (rowIsCounted(&s.Commit.Shape) || schema.NumberKey(id) == id) && f.namedHome(id, labels) == noKey {
+	if (rowIsCounted(&s.Commit.Shape) || schema.NumberKey(id) == id) && f.namedHome(id, labels) == ids.None {
 		f.locate(&u.want, u.attributes)
 		if u.want.Cause == schema.CauseDiverted || u.booking == "" {
 			u.edit = u.edit[:0]

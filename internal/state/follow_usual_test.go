@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 )
 
@@ -128,7 +129,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 	touched := map[string]bool{}
 	for _, t := range s.writes.list {
 		if t.kind == ofKey {
-			touched[s.names.ids.id(key(t.number))] = true
+			touched[s.names.ids.ID(ids.Key(t.number))] = true
 		} else if t.kind != ofName {
 			touched[fmt.Sprint(t)] = true
 		}
@@ -152,7 +153,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 		}
 	}
 	for _, w := range s.openWants() {
-		all = append(all, s.names.ids.id(w.booking), w.fields)
+		all = append(all, s.names.ids.ID(w.booking), w.fields)
 	}
 	s.writes.Clear()
 	return all

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
 
@@ -54,10 +55,10 @@ type area struct {
 	centre geo.Vector
 	reach  geo.Distance
 	schema.Window
-	kind   string // its fold.Key
-	search uint64 // its number
-	self   key    // the booking whose slots count as free
-	others bool   // so do those of some more
+	kind   string  // its fold.Key
+	search uint64  // its number
+	self   ids.Key // the booking whose slots count as free
+	others bool    // so do those of some more
 	chain  Chain
 }
 
@@ -92,21 +93,21 @@ func (ts *Touches) all() {
 	}
 }
 
-func (ts *Touches) key(k key) {
+func (ts *Touches) key(k ids.Key) {
 	if ts != nil {
 		ts.addKey(k)
 	}
 }
 
 // addKey leaves out most repeats. A step comes back to its two or three ids a dozen times.
-func (ts *Touches) addKey(k key) {
+func (ts *Touches) addKey(k ids.Key) {
 	const recent = 6
 	for i := len(ts.list) - 1; i >= max(len(ts.list)-recent, 0); i-- {
 		if t := &ts.list[i]; t.number == uint32(k) && t.kind == ofKey && t.chain == ts.chain {
 			return
 		}
 	}
-	if k != noKey {
+	if k != ids.None {
 		ts.add(touch{kind: ofKey, number: uint32(k)})
 	}
 }
@@ -145,7 +146,7 @@ func (ts *Touches) effect(kind schema.EffectKind) {
 }
 
 // booking notes that a booking gets a record, and exchanges some slots for others.
-func (ts *Touches) booking(k key, released, granted []grant) {
+func (ts *Touches) booking(k ids.Key, released, granted []grant) {
 	if ts == nil {
 		return
 	}
@@ -205,8 +206,8 @@ func (o *Overlay) EndTrace() *Footprint {
 		return &untraced
 	}
 	for _, id := range t.unknown {
-		k := o.names.ids.find(id)
-		if o.reads.key(k); k == noKey {
+		k := o.names.ids.Find(id)
+		if o.reads.key(k); k == ids.None {
 			o.reads.all()
 		}
 	}
@@ -223,10 +224,10 @@ func (t *tracing) size() int {
 
 func (v *view) isTracing() bool { return v.reads != nil && v.tracing.size() < footprintMax }
 
-// findKey returns the key of an id that is about to be read, or noKey.
-func (v *view) findKey(id string) key {
-	k := v.names.ids.find(id)
-	if t := &v.tracing; k == noKey && id != "" && v.isTracing() && !slices.Contains(t.unknown, id) {
+// findKey returns the key of an id that is about to be read, or None.
+func (v *view) findKey(id string) ids.Key {
+	k := v.names.ids.Find(id)
+	if t := &v.tracing; k == ids.None && id != "" && v.isTracing() && !slices.Contains(t.unknown, id) {
 		t.unknown = append(t.unknown, id)
 	}
 	return k

@@ -7,17 +7,18 @@ import (
 	"math/bits"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
 // has the first of them, and is never in the spill file.
 type listRows interface {
 	// holder returns a record that is not active for any other key.
-	holder(k key) record
+	holder(k ids.Key) record
 
 	// These leave out the tables below an overlay, and have no order. ownHolders may also leave out
 	// the bookings whose commits are outside a range, which it asks for now and then.
-	ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record]
+	ownHolders(orders func() (from, to uint32)) iter.Seq2[ids.Key, record]
 	ownPostings() iter.Seq[posting]
 	ownSlots() iter.Seq2[resourceNumber, schema.Window]
 }
@@ -25,8 +26,8 @@ type listRows interface {
 func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
 
 // holders is ownHolders with the tables below.
-func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
+func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[ids.Key, record] {
+	return func(yield func(ids.Key, record) bool) {
 		if o, overlaid := v.rows.(*Overlay); overlaid {
 			for k, r := range o.base.ownHolders(orders) {
 				if o.version(k) == nil && !yield(k, r) {
@@ -42,7 +43,7 @@ func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[key, record] {
 func (v *view) postings(yield func(posting) bool) {
 	if o, overlaid := v.rows.(*Overlay); overlaid {
 		for p := range o.base.ownPostings() {
-			if _, hidden := o.board[p.key]; !hidden && !yield(p) {
+			if _, hidden := o.board[p.Key]; !hidden && !yield(p) {
 				return
 			}
 		}
@@ -50,15 +51,15 @@ func (v *view) postings(yield func(posting) bool) {
 	v.rows.ownPostings()(yield)
 }
 
-func (t *Tables) holder(k key) record {
+func (t *Tables) holder(k ids.Key) record {
 	if t.ledger.isSpilled(k) {
 		return record{}
 	}
 	return t.ledger.get(k)
 }
 
-func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
+func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[ids.Key, record] {
+	return func(yield func(ids.Key, record) bool) {
 		for n := range t.ledger.pages {
 			from, to := orders()
 			if !t.ledger.chunks[n/pagesPerChunk].mayHave(from, to) {
@@ -66,7 +67,7 @@ func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, reco
 			}
 			t.spend(workPerPage)
 			for keys := t.ledger.keysWith(n, active, active); keys != 0; keys &= keys - 1 {
-				k := key(n*pageSize + bits.TrailingZeros32(keys))
+				k := ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys))
 				if r := t.ledger.get(k); (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
 					return
 				}
@@ -112,18 +113,18 @@ func (t *Tables) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
 	}
 }
 
-func (t *Tables) ownNumbered(yield func(key) bool) {
+func (t *Tables) ownNumbered(yield func(ids.Key) bool) {
 	for n := range t.ledger.pages {
 		t.spend(workPerPage * workPerRow)
 		for keys := t.ledger.keysWith(n, hasAnnex, hasAnnex); keys != 0; keys &= keys - 1 {
-			if k := key(n*pageSize + bits.TrailingZeros32(keys)); t.extra(requests, k) != "" && !yield(k) {
+			if k := ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys)); t.extra(requests, k) != "" && !yield(k) {
 				return
 			}
 		}
 	}
 }
 
-func (o *Overlay) holder(k key) record {
+func (o *Overlay) holder(k ids.Key) record {
 	o.reads.key(k)
 	if v := o.version(k); v != nil {
 		return o.asHolder(v)
@@ -142,8 +143,8 @@ func (o *Overlay) asHolder(v *version) (r record) {
 	return r
 }
 
-func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
+func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[ids.Key, record] {
+	return func(yield func(ids.Key, record) bool) {
 		for v := range o.versions.all {
 			if r := o.asHolder(v); r.is(active) && !yield(v.key, r) {
 				return

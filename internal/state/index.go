@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A listIndex tells a list where to look. It says which keys have ever had a booking or a notice with some label,
@@ -84,8 +85,8 @@ type sparseKeys struct {
 
 type keyPage struct{ number, keys uint32 }
 
-func (s *sparseKeys) add(k key) {
-	number, bit := uint32(k/pageSize), uint32(1)<<(k%pageSize)
+func (s *sparseKeys) add(k ids.Key) {
+	number, bit := uint32(k/ids.PageSize), uint32(1)<<(k%ids.PageSize)
 	i := len(s.pages) - 1
 	if i < 0 || s.pages[i].number != number {
 		var found bool
@@ -105,15 +106,15 @@ func (s *sparseKeys) find(number uint32) (int, bool) {
 	return slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) })
 }
 
-func (s *sparseKeys) has(k key) bool {
-	i, found := s.find(uint32(k / pageSize))
-	return found && s.pages[i].keys>>(k%pageSize)&1 != 0
+func (s *sparseKeys) has(k ids.Key) bool {
+	i, found := s.find(uint32(k / ids.PageSize))
+	return found && s.pages[i].keys>>(k%ids.PageSize)&1 != 0
 }
 
-func (s *sparseKeys) all(yield func(key) bool) {
+func (s *sparseKeys) all(yield func(ids.Key) bool) {
 	for _, p := range s.pages {
 		for keys := p.keys; keys != 0; keys &= keys - 1 {
-			if !yield(key(p.number)*pageSize + key(bits.TrailingZeros32(keys))) {
+			if !yield(ids.Key(p.number)*ids.PageSize + ids.Key(bits.TrailingZeros32(keys))) {
 				return
 			}
 		}
@@ -133,7 +134,7 @@ func (l *slotLengths) note(n resourceNumber, w schema.Window) {
 
 func (l *slotLengths) mayReach(s slotRef, m schema.Minute) bool { return s.start+(*l)[s.resource] > m }
 
-func (x *listIndex) noteBooking(k key, o owner, slots []grant) {
+func (x *listIndex) noteBooking(k ids.Key, o owner, slots []grant) {
 	if len(slots) == 0 {
 		return
 	}
@@ -149,7 +150,7 @@ func (x *listIndex) noteBooking(k key, o owner, slots []grant) {
 	}
 }
 
-func (x *listIndex) noteNotices(k key, notices string) {
+func (x *listIndex) noteNotices(k ids.Key, notices string) {
 	for _, labels := range &x.labels {
 		if labels != nil {
 			labels.noteNotices(k, notices)
@@ -157,7 +158,7 @@ func (x *listIndex) noteNotices(k key, notices string) {
 	}
 }
 
-func (x *labelIndex) noteNotices(k key, notices string) {
+func (x *labelIndex) noteNotices(k ids.Key, notices string) {
 	for h := range heads(notices) {
 		if h.kind.IsChange() {
 			x.groupOf(h.owner).notices.add(k)
@@ -236,7 +237,7 @@ func (x *listIndex) addRows(rows listRows) {
 			labels.groupOf(r.owner).bookings.add(k)
 		}
 		for p := range rows.ownPostings() {
-			labels.noteNotices(p.key, p.notices)
+			labels.noteNotices(p.Key, p.notices)
 		}
 	}
 	if x.lengths != nil {
@@ -281,8 +282,8 @@ func (s selection) has(o owner) bool {
 }
 
 // holdersIn yields the active bookings of a selection that is not empty, in the order of their keys.
-func (v *view) holdersIn(s selection) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
+func (v *view) holdersIn(s selection) iter.Seq2[ids.Key, record] {
+	return func(yield func(ids.Key, record) bool) {
 		for k := range s[0].bookings.clone().all {
 			v.spend(1)
 			if r := v.rows.holder(k); r.is(active) && s.has(r.owner) && !yield(k, r) {

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 )
 
@@ -50,7 +51,7 @@ type chunk struct {
 
 const (
 	chunkSize     = 512
-	pagesPerChunk = chunkSize / pageSize
+	pagesPerChunk = chunkSize / ids.PageSize
 
 	// youngChunks is how many of the newest chunks spill only in large batches. Most of their keys are
 	// used by the time that so many more have been handed out.
@@ -64,19 +65,19 @@ func (l *ledger) fork() ledger {
 	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Policy: l.Policy, arrears: l.arrears}
 }
 
-func (l *ledger) isSpilled(k key) bool {
-	return int(k/pageSize) < len(l.pages) && l.pages[k/pageSize].spilled>>(k%pageSize)&1 != 0
+func (l *ledger) isSpilled(k ids.Key) bool {
+	return int(k/ids.PageSize) < len(l.pages) && l.pages[k/ids.PageSize].spilled>>(k%ids.PageSize)&1 != 0
 }
 
-// get returns the zero record for a key that has none, as for noKey.
-func (l *ledger) get(k key) record {
+// get returns the zero record for a key that has none, as for None.
+func (l *ledger) get(k ids.Key) record {
 	if e := l.opened(k); e != nil {
 		return e.record
 	}
 	return l.stored(k)
 }
 
-func (l *ledger) stored(k key) (r record) {
+func (l *ledger) stored(k ids.Key) (r record) {
 	if l.isSpilled(k) {
 		return l.fromSpillFile(k).record
 	}
@@ -85,7 +86,7 @@ func (l *ledger) stored(k key) (r record) {
 }
 
 // fromSpillFile returns what is good until the next call.
-func (l *ledger) fromSpillFile(k key) *spilled {
+func (l *ledger) fromSpillFile(k ids.Key) *spilled {
 	if f, c, i := &l.fetched, &l.chunks[k/chunkSize], k%chunkSize; f.batch != c.lastBatch || f.index != i {
 		f.spilled, f.batch = findSpilled(l.File, c.lastBatch, i), c.lastBatch
 	}
@@ -93,14 +94,14 @@ func (l *ledger) fromSpillFile(k key) *spilled {
 }
 
 // part is good until the key next changes.
-func (l *ledger) part(k key, kind partKind) string {
+func (l *ledger) part(k ids.Key, kind partKind) string {
 	if e := l.opened(k); e != nil {
 		return e.parts[kind]
 	}
 	return l.storedPart(k, kind)
 }
 
-func (l *ledger) storedPart(k key, kind partKind) string {
+func (l *ledger) storedPart(k ids.Key, kind partKind) string {
 	if row, _ := l.row(k); row != nil && row[0]&hasAnnex != 0 || spilledParts>>kind&1 != 0 && l.isSpilled(k) {
 		var e entry
 		l.load(k, &e)
@@ -110,7 +111,7 @@ func (l *ledger) storedPart(k key, kind partKind) string {
 }
 
 // setPart copies the part.
-func (l *ledger) setPart(k key, kind partKind, part []byte) {
+func (l *ledger) setPart(k ids.Key, kind partKind, part []byte) {
 	if len(part) > 0 || l.part(k, kind) != "" {
 		l.edit(k).setPart(kind, l.keep(append(l.texts, part...)))
 		l.done()
@@ -118,12 +119,12 @@ func (l *ledger) setPart(k key, kind partKind, part []byte) {
 }
 
 // set is for a key that has no slots.
-func (l *ledger) set(k key, r record) {
+func (l *ledger) set(k ids.Key, r record) {
 	l.edit(k).record = r
 	l.done()
 }
 
-func (l *ledger) addConflict(k key, commit uint64) {
+func (l *ledger) addConflict(k ids.Key, commit uint64) {
 	if len(l.conflicts(k)) < ConflictsMax {
 		e := l.edit(k)
 		e.bits |= contested
@@ -132,7 +133,7 @@ func (l *ledger) addConflict(k key, commit uint64) {
 	}
 }
 
-func (l *ledger) conflicts(k key) (commits []uint64) {
+func (l *ledger) conflicts(k ids.Key) (commits []uint64) {
 	for in := schema.ReadRow(l.part(k, conflictList)); in.Rest() != ""; {
 		commits = append(commits, in.Uint64())
 	}
@@ -155,16 +156,19 @@ func (c *chunk) wantsSpilling() bool {
 	return c.dead >= max(deadMin, (chunkSize-c.spilled)/8)
 }
 
-// spillDue spills what is dead in the chunks that want it, and tells ids. It is called between
+// A spilledFunc is told which keys of a page have their records in the spill file, whenever those become more.
+type spilledFunc func(page int, keys uint32)
+
+// spillDue spills what is dead in the chunks that want it, and reports which keys. It is called between
 // writes, since a booking's record is dead for a moment before it gets its slots.
-func (l *ledger) spillDue(ids *idTable) {
+func (l *ledger) spillDue(onSpill spilledFunc) {
 	due := l.due
 	if l.due = due[:0]; l.putOff {
 		return
 	}
 	for _, n := range due {
 		if l.chunks[n].dead > 0 {
-			l.spill(n, ids)
+			l.spill(n, onSpill)
 		}
 	}
 	l.closeGaps()
@@ -197,7 +201,7 @@ func (l *ledger) moveSome() {
 		}
 		for keys := l.keysWith(n, hasAnnex, hasAnnex); keys != 0; keys &= keys - 1 {
 			var e entry
-			k := key(n*pageSize + bits.TrailingZeros32(keys))
+			k := ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys))
 			l.load(k, &e)
 			third := l.arena.write(p.rows)[p.offset(k, wide)+8:]
 			little.PutUint32(third, little.Uint32(third)&shortAnnex|uint32(l.arena.move(e.annex, e.annexBytes)))
@@ -208,7 +212,7 @@ func (l *ledger) moveSome() {
 	}
 }
 
-func (l *ledger) spill(number int, ids *idTable) {
+func (l *ledger) spill(number int, onSpill spilledFunc) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, binary.AppendUvarint(l.scratch[:0], l.chunks[number].lastBatch)
 	l.fetchDead(new(prefetch.Batch), number)
 	var last spilled
@@ -216,7 +220,7 @@ func (l *ledger) spill(number int, ids *idTable) {
 	for n := first; n < first+pagesPerChunk; n++ {
 		moved := l.pages[n]
 		for dead := l.keysWith(n, known|active, known) &^ moved.noticed; dead != 0; dead &= dead - 1 {
-			k := key(n*pageSize + bits.TrailingZeros32(dead))
+			k := ids.Key(n*ids.PageSize + bits.TrailingZeros32(dead))
 			e.reset()
 			if l.load(k, &e); !e.isSpillable() {
 				continue
@@ -224,11 +228,11 @@ func (l *ledger) spill(number int, ids *idTable) {
 			next := spilled{k % chunkSize, e.record, e.parts[orders.part()], e.parts[needs.part()]}
 			batch, last = next.appendAfter(batch, &last), next
 			l.arena.giveBack(e.annex, e.annexBytes)
-			moved.spilled, c.spilled = moved.spilled|1<<(k%pageSize), c.spilled+1
+			moved.spilled, c.spilled = moved.spilled|1<<(k%ids.PageSize), c.spilled+1
 		}
 		if moved != l.pages[n] {
 			l.moveRows(n, moved.spilled, c.isWide(n))
-			ids.dropSpilled(n, moved.spilled)
+			onSpill(n, moved.spilled)
 		}
 	}
 	if c.dead, l.scratch = 0, batch; last != (spilled{}) {
@@ -237,10 +241,10 @@ func (l *ledger) spill(number int, ids *idTable) {
 }
 
 // inMemory yields the records that are not spilled, in the order of their keys. Some are zero.
-func (l *ledger) inMemory(yield func(key, record) bool) {
+func (l *ledger) inMemory(yield func(ids.Key, record) bool) {
 	for n := range l.pages {
 		for keys := l.keysWith(n, 0, 0); keys != 0; keys &= keys - 1 {
-			if k := key(n*pageSize + bits.TrailingZeros32(keys)); !yield(k, l.get(k)) {
+			if k := ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys)); !yield(k, l.get(k)) {
 				return
 			}
 		}
@@ -248,8 +252,8 @@ func (l *ledger) inMemory(yield func(key, record) bool) {
 }
 
 // all yields the records that are not zero, the spilled ones too, in no order.
-func (l *ledger) all() iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
+func (l *ledger) all() iter.Seq2[ids.Key, record] {
+	return func(yield func(ids.Key, record) bool) {
 		for k, r := range l.inMemory {
 			if r != (record{}) && !yield(k, r) {
 				return
@@ -258,7 +262,7 @@ func (l *ledger) all() iter.Seq2[key, record] {
 		for n := range l.chunks {
 			var seen [chunkSize]bool
 			for at := range spilledIn(l.File, l.chunks[n].lastBatch) {
-				if k := key(n*chunkSize) + at.index; !seen[at.index] && l.isSpilled(k) && !yield(k, at.record) {
+				if k := ids.Key(n*chunkSize) + at.index; !seen[at.index] && l.isSpilled(k) && !yield(k, at.record) {
 					return
 				}
 				seen[at.index] = true
@@ -268,10 +272,10 @@ func (l *ledger) all() iter.Seq2[key, record] {
 }
 
 // noticed yields the keys that have notices, in order.
-func (l *ledger) noticed(yield func(key) bool) {
+func (l *ledger) noticed(yield func(ids.Key) bool) {
 	for n := range l.pages {
 		for keys := l.pages[n].noticed; keys != 0; keys &= keys - 1 {
-			if !yield(key(n*pageSize + bits.TrailingZeros32(keys))) {
+			if !yield(ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys))) {
 				return
 			}
 		}

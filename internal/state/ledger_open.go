@@ -1,6 +1,9 @@
 package state
 
-import "emberline/internal/mem"
+import (
+	"emberline/internal/mem"
+	"emberline/internal/state/ids"
+)
 
 // The effects of one commit come back to the same two entries a dozen times: that of its own id, and that of its booking.
 // So the ledger keeps those open while the commit is applied. Each is unpacked once, and stored once if it has changed.
@@ -9,7 +12,7 @@ import "emberline/internal/mem"
 // An openEntry is zero while it is not in use.
 type openEntry struct {
 	entry
-	keyPlusOne key
+	keyPlusOne ids.Key
 	changed    bool
 }
 
@@ -20,16 +23,16 @@ type openEntries struct {
 	texts        []byte    // of the parts that have been set in those
 }
 
-// open takes the keys that the next effects are about. Either may be noKey.
-func (l *ledger) open(own, booking key) {
+// open takes the keys that the next effects are about. Either may be None.
+func (l *ledger) open(own, booking ids.Key) {
 	l.openOne(&l.booking, booking)
 	if own != booking {
 		l.openOne(&l.own, own)
 	}
 }
 
-func (l *ledger) openOne(e *openEntry, k key) {
-	if k != noKey && !l.isSpilled(k) { // most commits that name a spilled id don't read its record
+func (l *ledger) openOne(e *openEntry, k ids.Key) {
+	if k != ids.None && !l.isSpilled(k) { // most commits that name a spilled id don't read its record
 		l.load(k, &e.entry)
 		e.keyPlusOne = k + 1
 	}
@@ -52,8 +55,8 @@ func (l *ledger) closeOne(e *openEntry) {
 	e.keyPlusOne, e.changed = 0, false
 }
 
-// opened returns nil for a key that is not open. For noKey it may return an entry that is zero.
-func (l *ledger) opened(k key) *openEntry {
+// opened returns nil for a key that is not open. For None it may return an entry that is zero.
+func (l *ledger) opened(k ids.Key) *openEntry {
 	if l.booking.keyPlusOne == k+1 {
 		return &l.booking
 	} else if l.own.keyPlusOne == k+1 {
@@ -63,7 +66,7 @@ func (l *ledger) opened(k key) *openEntry {
 }
 
 // edit returns the entry of a key, for the caller to change. It must call done before it reads or edits any other.
-func (l *ledger) edit(k key) *entry {
+func (l *ledger) edit(k ids.Key) *entry {
 	e := l.opened(k)
 	if e == nil {
 		e = &l.passing

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // The rows of a page lie in one block of the arena, after a head. From its lowest bit on, a row has
@@ -45,7 +46,7 @@ type ledgerPage struct {
 
 func (c *chunk) isWide(page int) bool { return c.wide>>(page&(pagesPerChunk-1))&1 != 0 }
 
-func (p *ledgerPage) hasRow(k key) bool { return p.rows != 0 && p.spilled>>(k%pageSize)&1 == 0 }
+func (p *ledgerPage) hasRow(k ids.Key) bool { return p.rows != 0 && p.spilled>>(k%ids.PageSize)&1 == 0 }
 
 func rowsEnd(keys uint32, wide bool) int {
 	size := rowBytes
@@ -57,13 +58,13 @@ func rowsEnd(keys uint32, wide bool) int {
 
 func (p *ledgerPage) size(wide bool) int { return rowsEnd(^p.spilled, wide) }
 
-func (p *ledgerPage) offset(k key, wide bool) int {
-	return rowsEnd(^p.spilled&(1<<(k%pageSize)-1), wide)
+func (p *ledgerPage) offset(k ids.Key, wide bool) int {
+	return rowsEnd(^p.spilled&(1<<(k%ids.PageSize)-1), wide)
 }
 
-// row returns nil for a key that has none, as for noKey.
-func (l *ledger) row(k key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
-	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
+// row returns nil for a key that has none, as for None.
+func (l *ledger) row(k ids.Key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
+	if n := int(k / ids.PageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
 		at := l.arena.pointer(l.pages[n].rows)
 		return (*[rowBytes]byte)(unsafe.Add(at, l.pages[n].offset(k, l.chunks[k/chunkSize].isWide(n)))), (*[pageHeadBytes]byte)(at)
 	}
@@ -71,7 +72,7 @@ func (l *ledger) row(k key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
 }
 
 // isBlank reports whether a key has nothing at all.
-func (l *ledger) isBlank(k key) bool {
+func (l *ledger) isBlank(k ids.Key) bool {
 	if row, _ := l.row(k); row != nil {
 		return little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0
 	}
@@ -111,7 +112,7 @@ func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
 }
 
 // read fills a zero record, unless that is spilled. It returns the address of any annex, a bit for each part in that, and where those begin.
-func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
+func (l *ledger) read(k ids.Key, r *record) (annex address, parts uint32, at int) {
 	row, head := l.row(k)
 	if row == nil || little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0 { // as that of a new id is
 		return 0, 0, 0
@@ -125,7 +126,7 @@ func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 		short := little.Uint64(l.arena.read(annex))
 		third, r.version, at = uint32(short), uint32(short>>32), shortAnnexBytes
 	}
-	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / pageSize)) {
+	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / ids.PageSize)) {
 		fourth := little.Uint32(fourthWord(row))
 		r.source, r.order = sourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
 		r.seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
@@ -139,8 +140,8 @@ func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 
 // storeRecord writes a row, and an annex if the entry has parts, which then take so many bytes with its head, or needs one otherwise.
 // It returns the room there for the parts.
-func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []byte) {
-	n := int(k / pageSize)
+func (l *ledger) storeRecord(k ids.Key, r *record, parts uint32, size int) (room []byte) {
+	n := int(k / ids.PageSize)
 	if n >= len(l.pages) || !l.pages[n].hasRow(k) {
 		l.makeRow(k)
 	}
@@ -153,7 +154,7 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 			l.noteDeath(int(k/chunkSize), r)
 		}
 	}
-	p.noticed = p.noticed&^(1<<(k%pageSize)) | parts>>noticeList&1<<(k%pageSize)
+	p.noticed = p.noticed&^(1<<(k%ids.PageSize)) | parts>>noticeList&1<<(k%ids.PageSize)
 	const fitting = (1<<resourceBits-1)<<(flagBits+choiceBits) | (1<<rowChoiceBits-1)<<flagBits | rowFlags
 	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
 	isOversized := start>>startBits|uint64(uint32(r.owner>>ownerBits)|uint32(r.source>>annexSourceBits)|r.bits&^fitting) != 0 || r.status >= oversized
@@ -203,14 +204,14 @@ func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bo
 }
 
 // makeRow is for a key that has none. One that was spilled gets a row again.
-func (l *ledger) makeRow(k key) {
-	n := int(k / pageSize)
+func (l *ledger) makeRow(k ids.Key) {
+	n := int(k / ids.PageSize)
 	for n >= len(l.pages) {
 		l.grow()
 	}
 	p, c := &l.pages[n], &l.chunks[k/chunkSize]
-	c.spilled -= uint16(p.spilled >> (k % pageSize) & 1)
-	l.moveRows(n, p.spilled&^(1<<(k%pageSize)), c.isWide(n))
+	c.spilled -= uint16(p.spilled >> (k % ids.PageSize) & 1)
+	l.moveRows(n, p.spilled&^(1<<(k%ids.PageSize)), c.isWide(n))
 }
 
 // noteDeath makes a chunk due if it now has enough dead records. A sweep finds those of a flood.
@@ -241,7 +242,7 @@ func (l *ledger) moveRows(n int, spilled uint32, wide bool) {
 			from := l.arena.read(p.rows)
 			copy(to, from[:pageHeadBytes])
 			for kept := ^(spilled | p.spilled); kept != 0; kept &= kept - 1 {
-				i := key(bits.TrailingZeros32(kept))
+				i := ids.Key(bits.TrailingZeros32(kept))
 				if to, from := to[moved.offset(i, wide):], from[p.offset(i, wasWide):]; wasWide {
 					*(*[wideRowBytes]byte)(to) = [wideRowBytes]byte(from)
 				} else {

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 )
 
@@ -32,7 +33,7 @@ func getBatch(s spill.File, place uint64) (previous uint64, records string) {
 
 // A spilled is one record in a batch. It is written as its differences from the one before.
 type spilled struct {
-	index key // in the chunk
+	index ids.Key // in the chunk
 	record
 	orders, needs string // only of a cancelled booking
 }
@@ -64,7 +65,7 @@ func (s *spilled) appendAfter(b []byte, before *spilled) []byte {
 
 // readAfter is the inverse of appendAfter. It takes the place of the record before.
 func (s *spilled) readAfter(in *schema.RowReader) {
-	s.index += key(in.Uint32())
+	s.index += ids.Key(in.Uint32())
 	s.order += uint32(in.Int32())
 	s.start = schema.Minute(in.Uint32())
 	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), schema.Status(in.Byte())
@@ -93,7 +94,7 @@ func spilledIn(s spill.File, lastBatch uint64) iter.Seq[spilled] {
 }
 
 // findSpilled returns the record that was last spilled at an index of a chunk.
-func findSpilled(s spill.File, lastBatch uint64, index key) spilled {
+func findSpilled(s spill.File, lastBatch uint64, index ids.Key) spilled {
 	for place := lastBatch; place != 0; {
 		var records string
 		place, records = getBatch(s, place)

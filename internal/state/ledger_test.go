@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
 )
@@ -26,13 +27,13 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 	}
 	type copied struct {
 		ledger
-		want map[key]stored
+		want map[ids.Key]stored
 	}
 	const steps, keys = 90_000, (youngChunks + 64) * chunkSize
-	now, ids := copied{ledger{Policy: spill.Policy{File: new(spill.Memory)}}, map[key]stored{}}, &idTable{pages: make([]page, 2*keys)}
+	now := copied{ledger{Policy: spill.Policy{File: new(spill.Memory)}}, map[ids.Key]stored{}}
 	var forks []copied
 	for step := range steps {
-		k := key(rng.IntN(1+step*2*keys/steps)) % expect.OneOf[key](rng, 4*chunkSize, 64*chunkSize, noKey)
+		k := ids.Key(rng.IntN(1+step*2*keys/steps)) % expect.OneOf[ids.Key](rng, 4*chunkSize, 64*chunkSize, ids.None)
 		var e entry
 		now.load(k, &e)
 		expect.Equal(t, "entry", stored{e.record, e.parts}, now.want[k])
@@ -48,7 +49,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 			want.status, want.bits, want.parts = schema.StatusCancelled, known|cancelled, [partKinds]string{}
 			want.parts[orders.part()], want.parts[needs.part()] = fmt.Sprint(step), strings.Repeat("n", rng.IntN(60))
 		}
-		now.open(expect.OneOf(rng, k, k+1, noKey), expect.OneOf(rng, k, k+2, noKey))
+		now.open(expect.OneOf(rng, k, k+1, ids.None), expect.OneOf(rng, k, k+2, ids.None))
 		now.set(k, want.record)
 		for kind, part := range want.parts {
 			now.setPart(k, partKind(kind), []byte(part))
@@ -57,7 +58,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		expect.Equal(t, "record", now.get(k), want.record)
 		now.close()
 		now.want[k] = want
-		if now.spillDue(ids); step%15_000 == 0 {
+		if now.spillDue(func(int, uint32) {}); step%15_000 == 0 {
 			forks = append(forks, copied{now.fork(), maps.Clone(now.want)})
 		} else if step == steps/2+1 {
 			now.ledger = throughTape(t, &now.ledger)
@@ -72,11 +73,11 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 	}
 	expect.Equal(t, "parts are shelved", withParts > 100, true)
 	for _, c := range append(forks, now) {
-		all, noticed := maps.Collect(c.all()), map[key]bool{}
+		all, noticed := maps.Collect(c.all()), map[ids.Key]bool{}
 		for k := range c.noticed {
 			noticed[k] = true
 		}
-		for k := range key(2 * keys) {
+		for k := range ids.Key(2 * keys) {
 			var e entry
 			c.load(k, &e)
 			if want := c.want[k]; (stored{e.record, e.parts}) != want || c.get(k) != want.record || all[k] != want.record || noticed[k] != (want.parts[noticeList] != "") {
@@ -102,7 +103,7 @@ func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
 		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, standing: standing{status: schema.StatusActive, answered: answered{200_000, 9_000_000 + 60*k}}}}
 		start := schema.Minute(30_000_000 + 999*k)
 		l.exchangeSlots(&e, nil, []grant{{schema.Window{Start: start, End: start + 60}, 30_000, 7}})
-		l.store(key(k), &e)
+		l.store(ids.Key(k), &e)
 	}
 	expect.Equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)
 }

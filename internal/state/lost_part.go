@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // The time that an amend loses while its booking stands is a request of its own. The amend then has the row of a refused book,
@@ -15,9 +16,9 @@ const lostPartPrefix = "\x00"
 func (r record) isLostPart() bool { return r.status == schema.StatusRefused && r.version != 0 }
 
 // noteLostPart makes an id the last lost part of its booking, if it is one.
-func (v *view) noteLostPart(k key) {
+func (v *view) noteLostPart(k ids.Key) {
 	if r := v.rows.record(k); r.isLostPart() {
-		v.rows.setExtra(lostParts, key(r.version-1), []byte(lostPartPrefix+v.names.ids.id(k)))
+		v.rows.setExtra(lostParts, ids.Key(r.version-1), []byte(lostPartPrefix+v.names.ids.ID(k)))
 	}
 }
 

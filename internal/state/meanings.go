@@ -6,6 +6,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
 
@@ -34,8 +35,7 @@ type resourceMeaning struct {
 const noResource = ^resourceNumber(0)
 
 type clientMeaning struct {
-	number uint32 // plus one
-	hash   intern.Hash
+	ids.KnownClient
 
 	orderHash uint32        // see HashClient
 	author    numbered.Term // whose that is
@@ -141,23 +141,13 @@ func (f *follower) source(s *followStep) sourceNumber {
 	return n
 }
 
-// countedKey is idTable.intern for a CLIENT:COUNTER. Only the first of a page needs its text.
-func (f *follower) countedKey(client numbered.Term, counter uint64) key {
-	ids, m := f.names.ids, &f.meanings.clients[client]
-	if m.number != 0 {
-		if k, used := ids.inPage(m.number-1, counter); used {
-			return k
-		} else if k != noKey && !ids.loose.mayHave(m.hash, counter) {
-			return ids.use(k)
-		}
-	}
-	var l idLookup
-	f.text = f.from.Dictionary().AppendCounted(f.text[:0], client, counter)
-	l.begin(mem.Frozen(f.text))
-	l.number, l.hasPages = m.number-1, m.number != 0
-	k := ids.finish(&l)
-	if l.hasPages {
-		m.number, m.hash = l.number+1, l.hash
+// countedKey is ids.Table.Intern for a CLIENT:COUNTER. Only the first of a page needs its text.
+func (f *follower) countedKey(client numbered.Term, counter uint64) ids.Key {
+	c := &f.meanings.clients[client].KnownClient
+	k, ok := f.names.ids.InternCounter(*c, counter)
+	if !ok {
+		f.text = f.from.Dictionary().AppendCounted(f.text[:0], client, counter)
+		k = f.names.ids.InternOf(c, mem.Frozen(f.text))
 	}
 	return k
 }

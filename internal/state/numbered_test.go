@@ -9,6 +9,7 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 )
 
 type textCommit struct {
@@ -110,10 +111,10 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	}
 	portray := func(s *Tables) (all []string) {
 		s.settleOrder(schema.Target{Table: schema.ResourceTable, ID: "A"})
-		for k := range key(s.names.ids.count()) {
+		for k := range ids.Key(s.names.ids.Count()) {
 			var e entry
 			if s.ledger.load(k, &e); e != (entry{}) {
-				all = append(all, fmt.Sprint(s.appendRecord(nil, k), s.History(s.names.ids.id(k))))
+				all = append(all, fmt.Sprint(s.appendRecord(nil, k), s.History(s.names.ids.ID(k))))
 			}
 		}
 		slices.Sort(all)

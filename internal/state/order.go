@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // One author's edits of a row can commit in another order than they were made in. So each row remembers
@@ -69,7 +70,7 @@ func (v *view) inLines(edit schema.OrderEntry, by string, lines []schema.Line) [
 
 // addToOrder adds the entries of one edit to a row. The oldest go to its trees if it then has no room for them.
 func (v *view) addToOrder(t schema.Target, edits []schema.OrderEntry) {
-	k := v.names.ids.intern(orderID(t))
+	k := v.names.ids.Intern(orderID(t))
 	row := append(v.row[:0], v.rows.extra(orders, k)...)
 	for _, edit := range edits {
 		row = raise(row, edit)
@@ -135,7 +136,7 @@ func (v *view) Superseded(t schema.Target, by, id string, lines []schema.Line) (
 	for _, l := range lines {
 		own = append(own, schema.OrderEntry{Line: schema.HashLine(by, l.ID), Epoch: l.Epoch})
 	}
-	look := func(k key, own []schema.OrderEntry) (full bool) {
+	look := func(k ids.Key, own []schema.OrderEntry) (full bool) {
 		count := 0
 		for in := schema.ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; count++ {
 			l := in.OrderEntry()

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // Only a later edit of the same row reads its order, and most replicas never see one before it has committed. An edit has an entry for
@@ -121,7 +122,7 @@ func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Pa
 	} else if target.Table != schema.BookingTable {
 		return false
 	}
-	k := t.names.ids.intern(target.ID)
+	k := t.names.ids.Intern(target.ID)
 	row, ok := t.orderWith(t.row[:0], t.extra(orders, k), parts, edit, entries)
 	if ok {
 		t.row = row
@@ -162,7 +163,7 @@ func (t *Tables) orderWith(b []byte, row string, parts schema.Parts, edit []byte
 }
 
 // dropOrder is for a booking that takes no more edits.
-func (v *view) dropOrder(k key) {
+func (v *view) dropOrder(k ids.Key) {
 	if row := v.rows.extra(orders, k); row != "" {
 		if v.row = v.row[:0]; v.isTables() {
 			v.row = appendDropped(v.row, row)
@@ -212,10 +213,10 @@ func (t *Tables) settle(n resourceNumber) {
 }
 
 // settleBooking needs a row that is deferred.
-func (t *Tables) settleBooking(k key) {
+func (t *Tables) settleBooking(k ids.Key) {
 	in := schema.ReadRow(strings.Clone(t.extra(orders, k)[len(deferredMark):])) // a copy, since the row is about to change
 	t.setExtra(orders, k, []byte(in.Text()))
-	t.addItems(schema.Target{Table: schema.BookingTable, ID: t.names.ids.id(k)}, in)
+	t.addItems(schema.Target{Table: schema.BookingTable, ID: t.names.ids.ID(k)}, in)
 }
 
 func (t *Tables) addItems(target schema.Target, in schema.RowReader) {

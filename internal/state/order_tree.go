@@ -73,7 +73,7 @@ func (v *view) file(tree string, t schema.Target, l schema.OrderEntry) {
 		hash = l.Client
 	}
 	for id := range nodes(v.spare.nodeID[:0], tree, t, hash) {
-		k := v.names.ids.intern(id)
+		k := v.names.ids.Intern(id)
 		node := v.rows.extra(orders, k)
 		if hash != 0 && !mayHaveHash(node, hash) { // so there is nothing that l could take the place of
 			if countEntries(node) >= nodeMax {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // An outage stands for the writes that have put some slots out of service. The hash is of
@@ -42,7 +43,7 @@ func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
 }
 
 // acknowledgedOf returns the outages of a booking that have been acknowledged, in order, each after the hash of the name that did so.
-func (v *view) acknowledgedOf(k key) (all []uint64) {
+func (v *view) acknowledgedOf(k ids.Key) (all []uint64) {
 	for in := schema.ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
 		all = append(all, uint64(in.Fixed32())|uint64(in.Fixed32())<<32)
 	}
@@ -53,7 +54,7 @@ func (v *view) acknowledgedOf(k key) (all []uint64) {
 const acknowledgedMax = 4 * schema.OutagesMax
 
 // acknowledge adds to those. None is taken back, so marks need no order.
-func (v *view) acknowledge(k key, name string, outages []uint32) {
+func (v *view) acknowledge(k ids.Key, name string, outages []uint32) {
 	if len(outages) == 0 {
 		return
 	}
@@ -74,7 +75,7 @@ func (v *view) acknowledge(k key, name string, outages []uint32) {
 }
 
 // outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.
-func (v *view) outagesOf(k key, name string, slots []grant) (news, seen []uint32) {
+func (v *view) outagesOf(k ids.Key, name string, slots []grant) (news, seen []uint32) {
 	all, by := v.acknowledgedOf(k), uint64(schema.NameHash(name))<<32
 	v.eachOutage(slots, func(o outage, _ *ServiceWindow) {
 		if _, ok := slices.BinarySearch(all, by|uint64(o.hash)); ok {
@@ -89,7 +90,7 @@ func (v *view) outagesOf(k key, name string, slots []grant) (news, seen []uint32
 }
 
 // outageIsMixed reports whether an overlay has changed a booking, its notice or its outages. No commit need have had all three as they are.
-func (v *view) outageIsMixed(k key, out outage) bool {
+func (v *view) outageIsMixed(k ids.Key, out outage) bool {
 	o, overlaid := v.rows.(*Overlay)
 	if !overlaid {
 		return false

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"emberline/internal/state/ids"
+)
 
 // A redoLog has the rows that one step of an overlay has set. To set them again needs no result decoded, no name looked
 // up and nothing from the tables, whose rows are seldom in any cache.
@@ -15,7 +19,7 @@ type rowChange struct {
 	kind              rowChangeKind
 	extra             extraKind
 	released, granted uint8
-	key               key
+	key               ids.Key
 	record            record
 	deed              deed
 	ownerBit          uint64
@@ -93,7 +97,7 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 }
 
 // renumbered gives a record of an earlier overlay the depth that its id has in this one, if the step at hand has the given one.
-func (o *Overlay) renumbered(k key, r record, depth uint32) record {
+func (o *Overlay) renumbered(k ids.Key, r record, depth uint32) record {
 	if r.is(tentative) {
 		if v := o.version(k); v != nil && v.is(tentative) {
 			depth = v.order

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // An undoLog has what an overlay needs to take its latest steps back.
@@ -62,7 +63,7 @@ func (o *Overlay) beginStep(stream uint64) {
 func (o *Overlay) onUndo(reverse func()) { o.undo.reversals = append(o.undo.reversals, reverse) }
 
 // save notes what k has, before the step at hand changes that.
-func (o *Overlay) save(k key) *versionRef {
+func (o *Overlay) save(k ids.Key) *versionRef {
 	u, ref := &o.undo, o.versions.makeRef(k)
 	if n := len(u.replaced); n > int(u.steps[len(u.steps)-1].replaced) && u.replaced[n-1].key == k {
 		return ref
@@ -76,7 +77,7 @@ func (o *Overlay) save(k key) *versionRef {
 }
 
 // edit returns the version of k for the step at hand to change. It is empty if k had none.
-func (o *Overlay) edit(k key) *version {
+func (o *Overlay) edit(k ids.Key) *version {
 	ref := o.save(k)
 	if ref.number == 0 {
 		ref.number = o.versions.add(k)

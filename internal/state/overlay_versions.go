@@ -3,13 +3,15 @@ package state
 import (
 	"maps"
 	"slices"
+
+	"emberline/internal/state/ids"
 )
 
 // A version is a record and its slots as an overlay has them. It hides the record in the tables, and any
 // claims that the booking has there.
 type version struct {
 	record
-	key      key
+	key      ids.Key
 	from, to int32  // its slots in granted
 	over     uint32 // for a tentative edit, the record.version that its booking had in the overlay
 	deed     deed
@@ -22,8 +24,8 @@ type versionTable struct {
 	len    int32
 
 	pages    [][versionsPerPage]versionRef
-	pageOf   map[key]int32 // counted from 1
-	lastKey  key           // that was looked up in pageOf
+	pageOf   map[ids.Key]int32 // counted from 1
+	lastKey  ids.Key           // that was looked up in pageOf
 	lastPage int32
 }
 
@@ -35,7 +37,7 @@ type versionRef struct {
 }
 
 // ref returns the entry of k, or nil if its page has none.
-func (t *versionTable) ref(k key) *versionRef {
+func (t *versionTable) ref(k ids.Key) *versionRef {
 	if k/versionsPerPage != t.lastKey {
 		t.lastKey, t.lastPage = k/versionsPerPage, t.pageOf[k/versionsPerPage]
 	}
@@ -46,10 +48,10 @@ func (t *versionTable) ref(k key) *versionRef {
 }
 
 // makeRef is ref that adds a page if need be.
-func (t *versionTable) makeRef(k key) *versionRef {
+func (t *versionTable) makeRef(k ids.Key) *versionRef {
 	if t.ref(k) == nil {
 		if t.pageOf == nil {
-			t.pageOf = map[key]int32{}
+			t.pageOf = map[ids.Key]int32{}
 		}
 		t.pages = append(t.pages, [versionsPerPage]versionRef{})
 		t.lastPage = int32(len(t.pages))
@@ -62,7 +64,7 @@ func (t *versionTable) at(number int32) *version {
 	return &t.chunks[uint32(number-1)/versionsPerChunk][uint32(number-1)%versionsPerChunk]
 }
 
-func (t *versionTable) find(k key) *version {
+func (t *versionTable) find(k ids.Key) *version {
 	if ref := t.ref(k); ref != nil && ref.number != 0 {
 		return t.at(ref.number)
 	}
@@ -70,7 +72,7 @@ func (t *versionTable) find(k key) *version {
 }
 
 // add returns the number of a new, empty version of k.
-func (t *versionTable) add(k key) int32 {
+func (t *versionTable) add(k ids.Key) int32 {
 	if int(t.len) == len(t.chunks)*versionsPerChunk {
 		t.chunks = append(t.chunks, new([versionsPerChunk]version))
 	}

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
 
@@ -64,7 +65,7 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 	var forms [preparedMax]byte
 	for i := range commits {
 		c, s := &commits[i], b.step(uint8(i))
-		s.Commit, s.usual, s.own, forms[i%preparedMax] = c, !c.Has(numbered.FormWhole), noKey, c.Form
+		s.Commit, s.usual, s.own, forms[i%preparedMax] = c, !c.Has(numbered.FormWhole), ids.None, c.Form
 		prefetch.Start(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
 	with := func(form byte) (set stepSet) {
@@ -85,46 +86,39 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 }
 
 func (f *follower) fetchNames() {
-	q, ids := &f.ahead, f.names.ids
+	q, idTable := &f.ahead, f.names.ids
 	for i := range f.loose.all {
 		s := f.step(i)
 		s.ownHash = intern.HashOf(f.from.PackedID(s.Commit))
-		ids.loose.fetchEntry(q, s.ownHash)
+		idTable.FetchPacked(q, s.ownHash)
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
 		s.bookHash = intern.HashOf(f.from.PackedBooking(s.Commit))
-		ids.loose.fetchEntry(q, s.bookHash)
+		idTable.FetchPacked(q, s.bookHash)
 	}
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		if n := f.meanings.clients[s.Target].number; n != 0 {
-			ids.fetchPageOf(q, n-1, s.TargetCounter, true)
-		}
+		idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, true)
 	}
 	q.Load()
 }
 
 func (f *follower) fetchPages() {
-	q, ids := &f.ahead, f.names.ids
+	q, idTable := &f.ahead, f.names.ids
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		if n := f.meanings.clients[s.Target].number; n != 0 {
-			f.ledger.fetchPage(q, ids.fetchPageOf(q, n-1, s.TargetCounter, false))
-		}
+		f.ledger.fetchPage(q, idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, false))
 	}
 	for i := range f.looseEdits.all {
-		if n, ok := ids.loose.fetchGroup(q, f.step(i).bookHash); ok {
-			prefetch.Text(q, ids.loose.groups[n/pageSize].spellings)
-			f.ledger.fetchPage(q, ids.loose.groups[n/pageSize].first)
-		}
+		f.ledger.fetchPage(q, idTable.FetchPackedText(q, f.step(i).bookHash))
 	}
 	q.Load()
 }
 
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
 func (f *follower) findKeys() {
-	q, ids := &f.ahead, f.names.ids
+	q, idTable := &f.ahead, f.names.ids
 	for i := range f.counted.all {
 		if s := f.step(i); s.usual || schema.OutcomeOf(f.from.Rest(s.Commit)) != schema.Declined {
 			s.own = f.countedKey(s.Client, s.Counter)
@@ -133,7 +127,7 @@ func (f *follower) findKeys() {
 	}
 	for i := range f.loose.all {
 		s := f.step(i)
-		s.own = ids.internSpelled(f.from.PackedID(s.Commit), s.ownHash)
+		s.own = idTable.InternPacked(f.from.PackedID(s.Commit), s.ownHash)
 		s.key = s.own
 	}
 	for i := range f.countedEdits.all {
@@ -143,10 +137,10 @@ func (f *follower) findKeys() {
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
-		s.key = ids.internSpelled(f.from.PackedBooking(s.Commit), s.bookHash)
+		s.key = idTable.InternPacked(f.from.PackedBooking(s.Commit), s.bookHash)
 		f.ledger.fetchRow(q, s.key)
 	}
-	last := noKey
+	last := ids.None
 	for i := range f.steps[:f.to-f.batch.from] {
 		if own := f.steps[i].own; own != last+1 { // or else its row is beside the last one
 			f.ledger.fetchRow(q, own)
@@ -203,74 +197,19 @@ func (f *follower) fetchPuts() {
 	}
 }
 
-// fetchGroup returns the number of the first loose id with a hash.
-func (l *looseIDs) fetchGroup(q *prefetch.Batch, hash intern.Hash) (uint32, bool) {
-	for n := range l.candidates(hash) {
-		prefetch.Start(q, &l.groups[n/pageSize])
-		return n, true
-	}
-	return 0, false
-}
-
 func (t *Tables) fetchResource(q *prefetch.Batch, n resourceNumber) {
 	prefetch.Start(q, &t.calendars[n])
 	prefetch.Start(q, &t.fleet.idHashes[n])
 }
 
-func (t *idTable) fetchEntry(q *prefetch.Batch, l *idLookup) {
-	if l.counted {
-		t.clientNames.FetchEntry(q, l.hash)
-	} else {
-		t.loose.fetchEntry(q, l.hash)
-	}
-}
-
-func (l *looseIDs) fetchEntry(q *prefetch.Batch, hash intern.Hash) {
-	const entriesEach = prefetch.LineBytes / int(unsafe.Sizeof(looseEntry{}))
-	home := l.home(hash)
-	prefetch.Start(q, &l.index[home])
-	prefetch.Start(q, &l.index[min(home+entriesEach, len(l.index)-1)])
-}
-
-func (t *idTable) fetchClient(q *prefetch.Batch, l *idLookup) {
-	if !l.counted {
-		t.loose.fetchGroup(q, l.hash)
-	} else if n, ok := t.clientNames.FetchText(q, l.hash); ok {
-		prefetch.Start(q, &t.clients[n])
-	}
-}
-
-// fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
-func (t *idTable) fetchPage(q *prefetch.Batch, l *idLookup, early bool) {
-	if l.hasPages {
-		t.fetchPageOf(q, l.number, l.counter, early)
-	}
-}
-
-// fetchPageOf also returns a key of the page that the counter is probably in, or noKey if that is not known yet.
-func (t *idTable) fetchPageOf(q *prefetch.Batch, client uint32, counter uint64, early bool) key {
-	c := &t.clients[client]
-	p := c.latest
-	if behind := int(c.latestNumber) - int(counter/pageSize); behind >= len(c.pages) {
-		return noKey
-	} else if behind > 0 && early {
-		prefetch.Start(q, &c.pages[len(c.pages)-1-behind])
-		return noKey
-	} else if behind > 0 {
-		p = c.pages[len(c.pages)-1-behind]
-	}
-	prefetch.Start(q, &t.pages[p])
-	return key(p) * pageSize
-}
-
-func (l *ledger) fetchPage(q *prefetch.Batch, k key) {
-	if int(k/pageSize) < len(l.pages) {
-		prefetch.Start(q, &l.pages[k/pageSize])
+func (l *ledger) fetchPage(q *prefetch.Batch, k ids.Key) {
+	if int(k/ids.PageSize) < len(l.pages) {
+		prefetch.Start(q, &l.pages[k/ids.PageSize])
 		prefetch.Start(q, &l.chunks[k/chunkSize])
 	}
 }
 
-func (l *ledger) fetchRow(q *prefetch.Batch, k key) {
+func (l *ledger) fetchRow(q *prefetch.Batch, k ids.Key) {
 	if row, head := l.row(k); row != nil {
 		prefetch.Start(q, head)
 		q.Line(unsafe.Add(unsafe.Pointer(row), rowBytes-1))
@@ -278,7 +217,7 @@ func (l *ledger) fetchRow(q *prefetch.Batch, k key) {
 }
 
 // fetchAnnex also returns the first slot of an active booking.
-func (l *ledger) fetchAnnex(q *prefetch.Batch, k key) (slotRef, bool) {
+func (l *ledger) fetchAnnex(q *prefetch.Batch, k ids.Key) (slotRef, bool) {
 	var r record
 	if row, _ := l.row(k); row != nil {
 		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
@@ -317,7 +256,7 @@ func (l *ledger) fetchRows(q *prefetch.Batch, n int) {
 // fetchAnnexes asks for those of some keys of a page.
 func (l *ledger) fetchAnnexes(q *prefetch.Batch, n int, keys uint32) {
 	for ; keys != 0; keys &= keys - 1 {
-		row, _ := l.row(key(n*pageSize + bits.TrailingZeros32(keys)))
+		row, _ := l.row(ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys)))
 		l.fetchAnnexOf(q, row)
 	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
 
@@ -16,8 +17,9 @@ type Coming struct {
 const ComingMax = 16
 
 type comingID struct {
-	idLookup
-	key key
+	ids.Lookup
+	id  string
+	key ids.Key
 }
 
 type comingSlot struct {
@@ -41,16 +43,16 @@ func (o *Overlay) Expect(writes []Coming) { o.base.expect(writes, o.calendars) }
 
 // expect also takes the calendars of an overlay. Each pass takes one link for all the writes.
 func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
-	q, ids, resources := new(prefetch.Batch), t.names.ids, &t.fleet.numbers
-	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
+	q, idTable, resources := new(prefetch.Batch), t.names.ids, &t.fleet.numbers
+	own, edits, slots := make([]ids.Lookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
 		w := &writes[i]
-		own = append(own, idLookup{})
-		own[i].begin(w.ID)
-		if ids.fetchEntry(q, &own[i]); w.Booking != "" {
-			edits = append(edits, comingID{})
-			edits[len(edits)-1].begin(w.Booking)
-			ids.fetchEntry(q, &edits[len(edits)-1].idLookup)
+		own = append(own, ids.Lookup{})
+		own[i].Begin(w.ID)
+		if idTable.FetchEntry(q, &own[i]); w.Booking != "" {
+			edits = append(edits, comingID{id: w.Booking})
+			edits[len(edits)-1].Begin(w.Booking)
+			idTable.FetchEntry(q, &edits[len(edits)-1].Lookup)
 		}
 		for _, s := range w.Slots {
 			slots = append(slots, comingSlot{hash: intern.HashOf(s.Resource), start: s.Start})
@@ -59,11 +61,11 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	}
 	q.Send()
 	for i := range own {
-		ids.fetchClient(q, &own[i])
+		idTable.FetchClient(q, &own[i])
 	}
 	q.Send()
 	for i := range edits {
-		ids.fetchClient(q, &edits[i].idLookup)
+		idTable.FetchClient(q, &edits[i].Lookup)
 	}
 	known := slots[:0]
 	q.Send()
@@ -75,14 +77,14 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	}
 	q.Send()
 	for i := range own {
-		ids.findClient(&own[i])
-		ids.fetchPage(q, &own[i], true)
+		idTable.FindClient(&own[i])
+		idTable.FetchPage(q, &own[i], true)
 	}
 	known = t.fetchBookings(q, edits, known)
-	keys := make([]key, 0, ComingMax) // that the writes will get
+	keys := make([]ids.Key, 0, ComingMax) // that the writes will get
 	q.Send()
 	for i := range own {
-		if k, _ := ids.paged(&own[i], own[i].counter); k != noKey {
+		if k := idTable.LikelyKey(&own[i]); k != ids.None {
 			t.ledger.fetchPage(q, k)
 			keys = append(keys, k)
 		}
@@ -104,20 +106,20 @@ func (t *Tables) fetchSlot(q *prefetch.Batch, slots []comingSlot, s comingSlot) 
 
 // fetchBookings goes on from their clients to their rows, and appends the slots that they hold.
 func (t *Tables) fetchBookings(q *prefetch.Batch, edits []comingID, slots []comingSlot) []comingSlot {
-	ids := t.names.ids
+	idTable := t.names.ids
 	q.Send()
 	for i := range edits {
-		ids.findClient(&edits[i].idLookup)
-		ids.fetchPage(q, &edits[i].idLookup, true)
+		idTable.FindClient(&edits[i].Lookup)
+		idTable.FetchPage(q, &edits[i].Lookup, true)
 	}
 	q.Send()
 	for i := range edits {
-		ids.fetchPage(q, &edits[i].idLookup, false)
+		idTable.FetchPage(q, &edits[i].Lookup, false)
 	}
 	found := edits[:0]
 	q.Send()
 	for _, e := range edits {
-		if e.key = ids.find(e.id); e.key != noKey {
+		if e.key = idTable.Find(e.id); e.key != ids.None {
 			t.ledger.fetchPage(q, e.key)
 			found = append(found, e)
 		}

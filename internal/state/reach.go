@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A thief can replace an owner's answers, and so hide that it counts on slots which its booking no longer has. Only
@@ -21,10 +22,10 @@ func (r record) reach(extra string) schema.Minute {
 	return end
 }
 
-func (t *Tables) reach(k key, r record) schema.Minute { return r.reach(t.extra(reaches, k)) }
+func (t *Tables) reach(k ids.Key, r record) schema.Minute { return r.reach(t.extra(reaches, k)) }
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
-func (v *view) noteReach(k key, end, now schema.Minute) {
+func (v *view) noteReach(k ids.Key, end, now schema.Minute) {
 	if t, ok := v.rows.(*Tables); ok && end > now && end > t.reach(k, t.record(k)) {
 		t.ledger.raiseReach(t.ledger.edit(k), end, now)
 		t.ledger.done()
@@ -61,7 +62,7 @@ func (l *ledger) keepReach(e *entry, had, now schema.Minute) {
 }
 
 // mayHideOpenTime reports whether a revocation could make a change in open time of a booking that has no slot there.
-func (t *Tables) mayHideOpenTime(k key, r record) bool {
+func (t *Tables) mayHideOpenTime(k ids.Key, r record) bool {
 	if t.reach(k, r) <= t.season.Before {
 		return false
 	}
@@ -103,7 +104,7 @@ func (t *Tables) doubtRevoked(rev *schema.Revocation) {
 		for h := range heads(p.notices) {
 			in, name := schema.ReadRow(h.rest), t.names.owners.name(h.owner)
 			if in.NoticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a schema.Answer) bool { return rev.BarsGiven(a.To, name) != schema.CauseNone }) {
-				suspects = append(suspects, finding{key: p.key, owner: h.owner})
+				suspects = append(suspects, finding{key: p.Key, owner: h.owner})
 			}
 		}
 	}
@@ -117,7 +118,7 @@ func (t *Tables) doubtRevoked(rev *schema.Revocation) {
 	}
 }
 
-func (t *Tables) doubtAnswers(rev *schema.Revocation, k key, name string) {
+func (t *Tables) doubtAnswers(rev *schema.Revocation, k ids.Key, name string) {
 	n, why, until := t.notice(k, name), schema.CauseNone, schema.MinuteMax
 	status, now := t.standingFor(k, name)
 	if open := t.season.Before; open != 0 && max(t.reach(k, t.record(k)), schema.EndOf(now)) <= open {

@@ -1,6 +1,9 @@
 package state
 
-import "emberline/internal/schema"
+import (
+	"emberline/internal/schema"
+	"emberline/internal/state/ids"
+)
 
 // A record is all that the state knows of one id.
 // Its fields are in groups of at most four, since the compiler keeps only such structs in registers.
@@ -50,7 +53,7 @@ func (r record) isBooking() bool { return r.status != 0 && r.status <= schema.St
 // isDead reports whether the write holds nothing. Only the amend of a lost book changes that.
 func (r record) isDead() bool { return r.bits&(known|active) == known }
 
-func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
+func (r *record) setVersion(k ids.Key) { r.version = uint32(k) + 1 }
 
 // A slotRef is enough to find a slot in the calendars.
 type slotRef struct {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A crew that has lost a booking, and has another for the same request, has one piece of news. So a list may join the
@@ -24,8 +25,8 @@ const workPerJoin = 30
 // A joiner holds back the changes that may be joined, until the list has seen all.
 type joiner struct {
 	v      *view
-	losses map[key][]listed // by the booking that now fills their request
-	gains  map[key]listed
+	losses map[ids.Key][]listed // by the booking that now fills their request
+	gains  map[ids.Key]listed
 }
 
 // holdsBack reports whether it has taken the change.
@@ -46,7 +47,7 @@ func (j *joiner) holdsBack(c listed) bool {
 	case r.status != schema.StatusActive:
 		request.Request = v.numberOf(c.key)
 	case v.rows.extra(lostParts, c.key) != "":
-		request.Request = v.openPart(v.names.ids.id(c.key))
+		request.Request = v.openPart(v.names.ids.ID(c.key))
 	}
 	if request.Request == "" {
 		return false
@@ -64,7 +65,7 @@ func (j *joiner) release(yield func(listed) bool) {
 	v := j.v
 	for filler, losses := range j.losses {
 		slices.SortFunc(losses, func(a, b listed) int {
-			return cmp.Or(cmp.Compare(v.lossOrder(a), v.lossOrder(b)), strings.Compare(v.names.ids.id(a.key), v.names.ids.id(b.key)))
+			return cmp.Or(cmp.Compare(v.lossOrder(a), v.lossOrder(b)), strings.Compare(v.names.ids.ID(a.key), v.names.ids.ID(b.key)))
 		})
 		if gain, isListed := j.gains[filler]; isListed {
 			losses = append(losses, gain)
@@ -97,7 +98,7 @@ func (v *view) lossOrder(c listed) int {
 
 // A refill is what a finding of the kind Refilled stands for, besides its own change.
 type refill struct {
-	by     key
+	by     ids.Key
 	joined []finding
 }
 
@@ -113,7 +114,7 @@ func (r *refill) sum(v *view) uint64 {
 
 // spellRefill adds it to a change.
 func (v *view) spellRefill(c *Change, r *refill) {
-	filler := v.booking(v.names.ids.id(r.by), r.by, v.rows.record(r.by))
+	filler := v.booking(v.names.ids.ID(r.by), r.by, v.rows.record(r.by))
 	c.FilledBy = &filler
 	for _, other := range r.joined {
 		c.Joined = append(c.Joined, v.spell(other))

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // rowPrefix starts the name of the key that a request's row may have to itself. No id has a slash.
@@ -16,33 +17,33 @@ func appendRowName(b []byte, number string, l schema.Labels) []byte {
 	return schema.AppendRequestName(schema.AppendText(append(b, rowPrefix...), l.Owner), l.Incident, number)
 }
 
-// homeOf returns the key among whose extras a request's row is, or could be put, or else noKey. Most requests have the id of
+// homeOf returns the key among whose extras a request's row is, or could be put, or else None. Most requests have the id of
 // their only book for a number, and their row lies with that book's record, so that it goes to the spill file with it.
-func (v *view) homeOf(number string, l schema.Labels) key {
-	if k := v.namedHome(number, l); k != noKey {
+func (v *view) homeOf(number string, l schema.Labels) ids.Key {
+	if k := v.namedHome(number, l); k != ids.None {
 		return k
 	}
 	k, r := v.find(schema.NumberKey(number))
 	if !r.hasRow() || v.rows.extra(requests, k) != "" {
-		return noKey
+		return ids.None
 	}
 	if stored := v.rows.extra(needs, k); stored != "" {
 		r.owner = owner(new(schema.ReadRow(stored)).Uint32())
 	}
 	if !v.names.owners.labels(r.owner).SameRequester(l) {
-		return noKey
+		return ids.None
 	}
 	return k
 }
 
-// namedHome returns the key that a request's row has to itself, or noKey.
-func (v *view) namedHome(number string, l schema.Labels) key {
+// namedHome returns the key that a request's row has to itself, or None.
+func (v *view) namedHome(number string, l schema.Labels) ids.Key {
 	if v.names.numbered {
 		if k := v.findNamed(mem.Frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(needs, k) != "" {
 			return k
 		}
 	}
-	return noKey
+	return ids.None
 }
 
 // Request implements Reader.
@@ -53,7 +54,7 @@ func (v *view) Request(number string, l schema.Labels) schema.RequestRow {
 }
 
 // readRequest fills in a blank row from its home.
-func (v *view) readRequest(home key, q *schema.RequestRow) {
+func (v *view) readRequest(home ids.Key, q *schema.RequestRow) {
 	if stored := v.rows.extra(needs, home); stored != "" {
 		in := schema.ReadRow(strings.Clone(stored))
 		q.Labels, q.Setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
@@ -64,7 +65,7 @@ func (v *view) readRequest(home key, q *schema.RequestRow) {
 			in.RequestValue(q)
 		}
 		if booking != 0 {
-			q.Booking = v.names.ids.id(key(booking - 1))
+			q.Booking = v.names.ids.ID(ids.Key(booking - 1))
 		}
 	}
 }
@@ -75,7 +76,7 @@ func (v *view) putRequest(c *change, was, q *schema.RequestRow) {
 }
 
 // putRequestAt is given what homeOf returns for the row.
-func (v *view) putRequestAt(k key, c *change, was, q *schema.RequestRow) {
+func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 	value := *q
 	value.Setter, value.Booking = "", ""
 	if o, overlaid := v.rows.(*Overlay); overlaid {
@@ -86,12 +87,12 @@ func (v *view) putRequestAt(k key, c *change, was, q *schema.RequestRow) {
 			v.catchUpMove(c, q)
 		}
 	}
-	if k == noKey {
+	if k == ids.None {
 		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
 	}
 	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
 	if q.Booking != "" {
-		booking = uint64(v.names.ids.intern(q.Booking)) + 1
+		booking = uint64(v.names.ids.Intern(q.Booking)) + 1
 	}
 	b := schema.AppendText(binary.AppendUvarint(v.row[:0], uint64(labels)), value.Setter)
 	v.row = value.AppendValue(binary.AppendUvarint(b, booking))
@@ -101,7 +102,7 @@ func (v *view) putRequestAt(k key, c *change, was, q *schema.RequestRow) {
 		for _, other := range q.Others {
 			v.listWant(other.Booking, labels, &other)
 		}
-		if r := v.rows.record(key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
+		if r := v.rows.record(ids.Key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, schema.Labels{})), &schema.RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
@@ -126,7 +127,7 @@ func (v *view) catchUpMove(c *change, q *schema.RequestRow) {
 
 // hearWant carries out a PutWant about a booking, which has its row by now.
 func (v *view) hearWant(c *change, booking string, w *schema.Want, word schema.Word) {
-	k := v.names.ids.intern(booking)
+	k := v.names.ids.Intern(booking)
 	r := v.rows.record(k)
 	if !r.hasRow() {
 		return // it is forgotten, and so was its need
@@ -158,7 +159,7 @@ func (v *view) locate(w *schema.Want, attributes string) {
 
 // appendFirstWant appends what hearWant would store for a request that has no row yet, and the id of its booking for a number. Most cancels
 // have such a one, and it is seldom read. So the row has any word as a packed edit, and not as an entry for each line.
-func appendFirstWant(b []byte, booking key, labels owner, word []byte, w *schema.Want) []byte {
+func appendFirstWant(b []byte, booking ids.Key, labels owner, word []byte, w *schema.Want) []byte {
 	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
 	if b = schema.AppendUint32(append(schema.AppendUint32(b, uint32(labels)), noSetter), uint32(booking)+1); len(word) > 0 {
 		b = append(append(b, packedWord...), word...)

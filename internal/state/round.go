@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/ids"
 )
 
 // A Round is some consecutive writes whose results the primary guesses at on several cores, all against the same tables.
@@ -73,7 +74,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 		w := write(i)
 		r.writes = append(r.writes, w.Position)
 		if w.Supposed || schema.IsCounted(w.ID) { // a counter that got its key out of turn would get no page
-			t.names.ids.intern(w.ID)
+			t.names.ids.Intern(w.ID)
 		}
 		if w.Resource == "" {
 			continue
@@ -91,7 +92,8 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 // share says whether lanes are at work. Meanwhile nobody may add a name.
 func (n *names) share(shared bool) {
 	n.hasLanes = true
-	n.shared, n.ids.shared = shared, shared
+	n.shared = shared
+	n.ids.SetShared(shared)
 	n.owners.names.SetShared(shared)
 	n.sources.numbers.SetShared(shared)
 }
@@ -117,8 +119,8 @@ func (r *Round) Close(result func(i int) (id, result string)) {
 func (r *Round) Holds(g *Guess) bool {
 	t := r.tables
 	changed := func(id string) bool {
-		k := t.names.ids.find(id)
-		return k != noKey && r.drift.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
+		k := t.names.ids.Find(id)
+		return k != ids.None && r.drift.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
 	}
 	return g.known && g.numbered == t.names.numbered && r.drift.misses(&t.view, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
 }

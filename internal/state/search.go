@@ -8,6 +8,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/ids"
 )
 
 // A Query asks for the resources of a kind that are in service, within reach and free.
@@ -45,8 +46,8 @@ type sweep struct {
 	view   *view
 	kind   string // its fold.Key
 	window schema.Window
-	self   key
-	except []key // self and the others, if there are others
+	self   ids.Key
+	except []ids.Key // self and the others, if there are others
 	centre geo.Vector
 	reach  geo.Distance
 
@@ -113,7 +114,7 @@ func (v *view) Search(q Query) *Search {
 func (s *Search) useIndex(needed bool) {
 	v := s.view
 	s.indexed = s.except == nil && v.taken.probe(&s.probe, s.window, len(v.fleet.members), needed)
-	if s.indexed && s.self != noKey {
+	if s.indexed && s.self != ids.None {
 		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
 		v.taken.forget(v.slots)
 	}
@@ -128,7 +129,7 @@ func (s *Search) next() (Candidate, bool) {
 			continue
 		}
 		s.steps += stepsPerCheck
-		if v.rows.claimant(n.resource, s.window, s.self) == noKey || s.except != nil && !v.claimed(n.resource, s.window, s.except) {
+		if v.rows.claimant(n.resource, s.window, s.self) == ids.None || s.except != nil && !v.claimed(n.resource, s.window, s.except) {
 			m := v.fleet.members[n.resource]
 			if s.steps += len(m.windows) / 2; m.downDuring(s.window) {
 				continue

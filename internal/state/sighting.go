@@ -14,6 +14,6 @@ func (v *view) Sighted(resource string) uint32 {
 
 func (v *view) noteSighting(c *change, resource string) {
 	if at := c.Attribute(schema.TagSighted); at != "" {
-		v.rows.setExtra(reports, v.names.ids.intern(orderID(schema.Target{Table: schema.ResourceTable, ID: resource})), []byte(at))
+		v.rows.setExtra(reports, v.names.ids.Intern(orderID(schema.Target{Table: schema.ResourceTable, ID: resource})), []byte(at))
 	}
 }

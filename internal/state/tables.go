@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 )
 
@@ -45,20 +46,20 @@ type gap struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{ids: newIDTable(nil), owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
 	t.SetSpilling(spill.Policy{})
 	return t
 }
 
 // SetSpilling needs tables to which nothing has been applied.
 func (t *Tables) SetSpilling(s spill.Policy) {
-	if len(t.ledger.chunks) > 0 {
+	if t.names.ids != nil && t.names.ids.Count() > 0 {
 		panic("state: tables that are in use can't change their spill file")
 	}
 	if s.File == nil {
 		s.File = new(spill.Memory)
 	}
-	t.ledger.Policy, t.names.ids.loose.spillFile = s, s.File
+	t.ledger.Policy, t.names.ids = s, ids.New(s.File)
 }
 
 // Fork returns an independent copy, which shares memory until either side changes it.
@@ -85,7 +86,7 @@ func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
 	fork.names = &names{
-		ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+		ids: t.names.ids.Clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
 		lines: lineSets{lines: slices.Clip(t.names.lines.lines)},
 	}
 	return fork
@@ -160,11 +161,11 @@ func (t *Tables) Revocations() schema.Revocations { return t.revoked.Fork() }
 // Passed implements Reader.
 func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
 
-func (t *Tables) record(k key) record { return t.ledger.get(k) }
+func (t *Tables) record(k ids.Key) record { return t.ledger.get(k) }
 
-func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
+func (t *Tables) conflicts(k ids.Key) []uint64 { return t.ledger.conflicts(k) }
 
-func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
+func (t *Tables) appendSlots(slots []grant, k ids.Key, r record) []grant {
 	if r.is(active | several) {
 		return t.appendHeld(slots, r, t.ledger.part(k, furtherSlots))
 	}
@@ -186,10 +187,10 @@ func (t *Tables) grantAt(s slotRef) grant {
 	return grant{h.Window, s.resource, s.choice}
 }
 
-func (t *Tables) claimant(n resourceNumber, w schema.Window, self key) key {
+func (t *Tables) claimant(n resourceNumber, w schema.Window, self ids.Key) ids.Key {
 	c := &t.calendars[n]
 	if t.gap = (gap{w, n, c.gapFor(w)}); t.gap.at >= 0 {
-		return noKey
+		return ids.None
 	}
 	return c.claimant(w, self)
 }
@@ -198,18 +199,18 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w schema.Window,
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) setRecord(k key, r record) {
+func (t *Tables) setRecord(k ids.Key, r record) {
 	t.writes.key(k)
 	t.ledger.set(k, r)
 }
 
-func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+func (t *Tables) setBooking(k ids.Key, r record, released, granted []grant) {
 	t.moveClaims(t.ledger.edit(k), k, r, released, granted)
 	t.ledger.done()
 }
 
 // moveClaims is setBooking for an entry that has been loaded.
-func (t *Tables) moveClaims(e *entry, k key, r record, released, granted []grant) {
+func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []grant) {
 	t.writes.booking(k, released, granted)
 	t.noteBooking(k, e.owner, r.owner, released, granted)
 	for _, g := range released {

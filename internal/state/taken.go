@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // When the fleet is nearly full, a search passes thousands of resources that are taken, and a
@@ -134,7 +135,7 @@ func (p *probe) countTaken(ps places) int {
 
 // learn notes the claims of a resource that a search has found taken during w, but for those of
 // self. The first time it copies all that the tiles cover, since the calendar is in the cache.
-func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, self key) {
+func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, self ids.Key) {
 	limit := relearnedClaimsMax
 	if p[0].words[n]|p[1].words[n] == 0 {
 		w, limit = schema.Window{Start: p[0].id.window().Start, End: p[1].id.window().End}, learnedClaimsMax

@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A dispatcher may record that it has told a crew of a change, as by radio. That ends no change, since only the owner
 // can. But a list can leave the change out for as long as it is the very one that was told.
 
 // tellingsOf yields the NameHash of each owner that has been told of a booking, and the whole row that is kept for it.
-func (v *view) tellingsOf(k key) func(yield func(uint32, string) bool) {
+func (v *view) tellingsOf(k ids.Key) func(yield func(uint32, string) bool) {
 	return func(yield func(uint32, string) bool) {
 		for rows := schema.ReadRow(v.rows.extra(reports, k)); rows.Rest() != ""; {
 			row := rows.Text()
@@ -25,7 +26,7 @@ func (v *view) tellingsOf(k key) func(yield func(uint32, string) bool) {
 }
 
 func (v *view) putTelling(c *change, e *schema.Effect) {
-	k, owner := v.names.ids.intern(e.Of), new(schema.ReadRow(e.Note)).Uint32()
+	k, owner := v.names.ids.Intern(e.Of), new(schema.ReadRow(e.Note)).Uint32()
 	var rows []byte
 	for other, row := range v.tellingsOf(k) {
 		if other != owner {
@@ -52,7 +53,7 @@ func (v *view) telling(c finding) *schema.Telling {
 	return nil
 }
 
-func (v *view) covers(t *schema.Telling, k key, name string) bool {
+func (v *view) covers(t *schema.Telling, k ids.Key, name string) bool {
 	status, now := v.standingFor(k, name)
 	if status != 0 {
 		news, _ := v.outagesOf(k, name, v.slotsOf(k, v.rows.record(k)))

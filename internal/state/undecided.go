@@ -1,20 +1,23 @@
 package state
 
-import "emberline/internal/schema"
+import (
+	"emberline/internal/schema"
+	"emberline/internal/state/ids"
+)
 
 // A view can lack what decides how a booking stands. Either a result ahead of the log has taken a slot from it, and only a
 // missing commit or a new replay says what it has instead, or a waiting write about it turns on something that an archive has
 // taken from this replica. The view then notes the booking as undecided, and readers are given no guess.
 
 // leaveUndecided adds to the step at hand that the view can't tell how k stands. The cause is CauseCatchingUp or CauseForgotten.
-func (o *Overlay) leaveUndecided(k key, cause schema.Cause) {
+func (o *Overlay) leaveUndecided(k ids.Key, cause schema.Cause) {
 	if cause == schema.CauseCatchingUp || o.undecided[k] == schema.CauseNone {
 		setUndoably(o, &o.undecided, k, cause)
 	}
 }
 
 // noteStated is for a booking that is now shown just as a commit has left it.
-func (o *Overlay) noteStated(k key) {
+func (o *Overlay) noteStated(k ids.Key) {
 	if o.undecided[k] == schema.CauseCatchingUp {
 		setUndoably(o, &o.undecided, k, schema.CauseNone)
 	}
@@ -33,7 +36,7 @@ func (o *Overlay) noteForgotten(c *change) {
 }
 
 // noteDisplaced lists the tentative steps that have made or edited k, which has just lost a slot.
-func (o *Overlay) noteDisplaced(k key) {
+func (o *Overlay) noteDisplaced(k ids.Key) {
 	note := func(r record) {
 		if r.is(tentative) {
 			o.displaced = append(o.displaced, int(r.order))
@@ -42,7 +45,7 @@ func (o *Overlay) noteDisplaced(k key) {
 	r := o.record(k)
 	note(r)
 	for edit, left := r.version, o.versions.len; edit != 0 && left > 0; left-- {
-		v := o.version(key(edit - 1))
+		v := o.version(ids.Key(edit - 1))
 		if v == nil {
 			return
 		}

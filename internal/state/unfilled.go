@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // An Unfilled is a request that no active booking fills. If several owners need a unit under one number,
@@ -44,7 +45,7 @@ type unfilledSearch struct {
 // An openRow is the row of a request that needs time which is still to come, with the keys of its book and its labels.
 type openRow struct {
 	schema.RequestRow
-	book   key
+	book   ids.Key
 	labels owner
 }
 
@@ -136,7 +137,7 @@ func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 			if len(tied) > 0 && tied[0].Rank != w.rank && !flush() {
 				return
 			}
-			if id := s.names.ids.id(w.book); w.rank > after.Rank || id > after.Tie {
+			if id := s.names.ids.ID(w.book); w.rank > after.Rank || id > after.Tie {
 				tied = append(tied, ranked[*wantSummary]{Cursor{w.rank, id}, w})
 			}
 		}
@@ -177,7 +178,7 @@ func (s *unfilledSearch) addLoose(w *looseWant) {
 	if request := w.request; w.kinds == 0 {
 		w.wantSummary = s.summarize(s.index, &w.wantRow, new(schema.Want))
 		w.request = cmp.Or(request, w.request)
-		w.kinds, w.sibling = math.MaxUint32, noKey // the summary outlasts this index and this fleet
+		w.kinds, w.sibling = math.MaxUint32, ids.None // the summary outlasts this index and this fleet
 	}
 	s.loose, s.byHash[w.request] = append(s.loose, w), append(s.byHash[w.request], w)
 }
@@ -210,7 +211,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 		}
 	}
 	for i := first; i < end; i++ {
-		if i%pageSize == 0 {
+		if i%ids.PageSize == 0 {
 			s.spend(workPerPage)
 		}
 		if w := &x.wants[i]; mayList(&w.wantSummary) {
@@ -262,7 +263,7 @@ func (s *unfilledSearch) selects(o owner) bool {
 
 // isFilled finds most of the requests that are filled, without reading from the spill file.
 func (s *unfilledSearch) isFilled(w *wantSummary) bool {
-	if w.sibling == noKey {
+	if w.sibling == ids.None {
 		return false
 	}
 	row := schema.Row{Labels: s.names.owners.labels(w.owner)}
@@ -271,7 +272,7 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 	} else if !s.names.numbered {
 		return false
 	}
-	row.ID, row.Request = s.names.ids.id(w.sibling), s.rows.extra(requests, w.sibling)
+	row.ID, row.Request = s.names.ids.ID(w.sibling), s.rows.extra(requests, w.sibling)
 	filler, filled := s.rival(&row, true)
 	if filled && s.tables.holder(filler).is(active) {
 		w.sibling = filler
@@ -331,7 +332,7 @@ func (s *unfilledSearch) describing(request uint64) *openRow {
 func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
 	number := strings.Clone(s.numberOf(q.book))
 	rival, filled := s.rival(&schema.Row{Labels: q.Labels, Request: number}, true)
-	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.Setter != "" || rival != noKey}
+	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.Setter != "" || rival != ids.None}
 	if i := s.view.Incident(q.Labels.Incident); i != nil {
 		u.Priority = i.Priority
 	}

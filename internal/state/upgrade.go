@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // Results of rules levels 1 and 2 are signed, and so stay in the log as they are. They give differences and not
@@ -162,7 +163,7 @@ func (v *view) upgradeTelling(c *change, booking string, kind schema.ChangeKind)
 
 // oldOutages returns the outages that an old mark or notice named. Of many it gave a zero, a hash of the slots,
 // and a commit that stood for all their service windows up to there.
-func (v *view) oldOutages(k key, named string) []uint32 {
+func (v *view) oldOutages(k ids.Key, named string) []uint32 {
 	words := schema.OldOutages(named)
 	if len(words) < 3 || words[0] != 0 {
 		return words
@@ -202,7 +203,7 @@ func (v *view) upgradeFence(f *schema.Fence, by, id string) {
 }
 
 // changeEnds returns the end of the time that a name's change of k is about. Its owner may have heard of any slot that the booking has had meanwhile.
-func (v *view) changeEnds(k key, name string) schema.Minute {
+func (v *view) changeEnds(k ids.Key, name string) schema.Minute {
 	for h := range heads(v.rows.notices(k)) {
 		if v.names.owners.name(h.owner) == name {
 			return h.span.End

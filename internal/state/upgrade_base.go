@@ -2,6 +2,7 @@ package state
 
 import (
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/tape"
 )
 
@@ -65,12 +66,12 @@ func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 
 // finishOldRecord is for when the other rows are in. Only the book that is its version shows that a booking was diverted.
 func (v *view) finishOldRecord(s *oldRecord) {
-	if r := v.rows.record(s.key); r.status == schema.StatusCancelled && r.version != 0 && v.rows.record(key(r.version-1)).isBooking() {
+	if r := v.rows.record(s.Key); r.status == schema.StatusCancelled && r.version != 0 && v.rows.record(ids.Key(r.version-1)).isBooking() {
 		r.status = schema.StatusDiverted
-		v.rows.setRecord(s.key, r)
+		v.rows.setRecord(s.Key, r)
 	}
 	for _, n := range s.notices {
-		v.acknowledge(s.key, n.Owner, v.oldOutages(s.key, s.outages[n.Owner]))
+		v.acknowledge(s.Key, n.Owner, v.oldOutages(s.Key, s.outages[n.Owner]))
 	}
 }
 
@@ -79,8 +80,8 @@ func (v *view) recall(rows string) {
 	var restored []oldRecord
 	for in := schema.ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
 		s, ok := v.readOldRecord(schema.ReadRow(in.Text()))
-		had := v.rows.record(s.key)
-		forgotten := uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.id(s.key)) != No && !had.hasRow() && !had.is(tentative)
+		had := v.rows.record(s.Key)
+		forgotten := uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.ID(s.Key)) != No && !had.hasRow() && !had.is(tentative)
 		if ok && (!s.is(known) || forgotten) && v.restore(&s.spelledRecord) {
 			restored = append(restored, s)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/ids"
 )
 
 // A PutWant has no places, which would cost every camp's link their bytes. Mostly they are where its units are at that commit, and
@@ -38,7 +39,7 @@ func wantRank(w *schema.Want) uint64 {
 
 // A wantRow notes that a request has been given a need, or has lost it, so that the list can find its row.
 type wantRow struct {
-	booking key
+	booking ids.Key
 	owner   owner
 	fields  string // of the Want
 }
@@ -47,9 +48,9 @@ type wantRow struct {
 func (v *view) listWant(booking string, labels owner, want *schema.Want) {
 	switch rows := v.rows.(type) {
 	case *Tables:
-		rows.listWantOf(v.names.ids.intern(booking), labels, want)
+		rows.listWantOf(v.names.ids.Intern(booking), labels, want)
 	case *Overlay:
-		w := wantRow{v.names.ids.intern(booking), labels, string(want.Append(make([]byte, 0, 128)))}
+		w := wantRow{v.names.ids.Intern(booking), labels, string(want.Append(make([]byte, 0, 128)))}
 		before := len(rows.wants)
 		// Its request is named now, since a receipt may give the booking the row of a different book.
 		rows.wants = append(rows.wants, looseWant{w, wantSummary{request: v.requestOf(&w)}})
@@ -57,7 +58,7 @@ func (v *view) listWant(booking string, labels owner, want *schema.Want) {
 	}
 }
 
-func (t *Tables) listWantOf(booking key, labels owner, want *schema.Want) {
+func (t *Tables) listWantOf(booking ids.Key, labels owner, want *schema.Want) {
 	b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(booking)), uint64(labels)))
 	t.wants.Append(schema.EndText(want.Append(b), start), t.ledger.Policy)
 }
@@ -71,7 +72,7 @@ func wantRows(batch string) iter.Seq[wantRow] {
 }
 
 func readWantRow(in *schema.RowReader) wantRow {
-	return wantRow{key(in.Uint32()), owner(in.Uint32()), in.Text()}
+	return wantRow{ids.Key(in.Uint32()), owner(in.Uint32()), in.Text()}
 }
 
 // A looseWant is one that no index has, since it is an overlay's or is not in a batch yet.
@@ -82,7 +83,7 @@ type looseWant struct {
 
 // appendWant appends a want for a base. It begins with the commit of its book, which only earlier releases read.
 func (t *Tables) appendWant(b []byte, w *wantRow) []byte {
-	b = schema.AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).order)), t.names.ids.id(w.booking))
+	b = schema.AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).order)), t.names.ids.ID(w.booking))
 	return schema.AppendText(schema.AppendText(b, t.names.owners.spelling(w.owner)), w.fields)
 }
 
@@ -93,7 +94,7 @@ func (t *Tables) restoreWant(in schema.RowReader) bool {
 	about := schema.Row{ID: in.Text(), Labels: t.names.owners.labels(t.names.owners.spelled(in.Text()))}
 	fields := schema.ReadRow(in.Text())
 	fields.Want(&w)
-	was := t.Request(strings.Clone(t.numberOf(t.names.ids.intern(about.ID))), about.Labels)
+	was := t.Request(strings.Clone(t.numberOf(t.names.ids.Intern(about.ID))), about.Labels)
 	q := was
 	q.Hear(w, &about, schema.Word{})
 	t.putRequest(nil, &was, &q)

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ids"
 )
 
 // A wantIndex orders the wants in the batches of a spill.List, and finds those of one request. Tables share it with their
@@ -33,9 +34,9 @@ type wantSummary struct {
 	end     schema.Minute // zero for a withdrawal
 	kinds   kindSet
 	owner   owner
-	book    key
+	book    ids.Key
 	// sibling is a committed booking of the request: at first the want's own, and then the last that was seen to fill it.
-	sibling key
+	sibling ids.Key
 	// replacedIn is not zero if it is replaced or withdrawn in tables that have so many batches.
 	replacedIn int32
 }
@@ -130,11 +131,11 @@ func (v *view) requestOf(row *wantRow) uint64 {
 }
 
 // numberOf returns the number of a booking's request. It is good until the next change.
-func (v *view) numberOf(k key) string {
+func (v *view) numberOf(k ids.Key) string {
 	if given := v.rows.extra(requests, k); given != "" {
 		return given
 	}
-	return v.names.ids.id(k)
+	return v.names.ids.ID(k)
 }
 
 // kindAsked returns the fold.Key of the kind that a first choice is for.

@@ -1,4 +1,4 @@
-package state
+package ids
 
 import (
 	"encoding/binary"
@@ -9,13 +9,14 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/spill"
+	"emberline/internal/state/tape"
 )
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
 // that the garbage collector would have to follow. It reads the spill file only for an id that is
 // there, or for the rare one with the same hash.
 type looseIDs struct {
-	groups []looseGroup // one for each pageSize ids, in order of arrival
+	groups []looseGroup // one for each PageSize ids, in order of arrival
 	// The index has its entries in the order of their hashes, each at its home or as soon after that as there is room.
 	// So a search for a new id ends long before the next vacancy, and growing is one pass in order.
 	index     []looseEntry
@@ -27,7 +28,7 @@ type looseIDs struct {
 	// cache. Clients share its places by hash, and each is above all their loose counters.
 	tops [1024]uint64
 	// One id that has overtaken many would make all of those look. So each loose one also sets a bit here.
-	marks [1024]uint64
+	filter [1024]uint64
 }
 
 // A looseGroup has the spellings of its ids in memory until one of their records is spilled.
@@ -35,7 +36,7 @@ type looseIDs struct {
 type looseGroup struct {
 	spellings string // of the ids that are not dropped, each after its length
 	place     uint64 // in the spill file, or zero
-	first     key
+	first     Key
 	dropped   uint32 // a bit for each id
 }
 
@@ -56,7 +57,7 @@ func spellingsIn(spellings string, dropped uint32) iter.Seq2[uint32, string] {
 }
 
 func (l *looseIDs) spelling(number uint32) string {
-	g, wanted := &l.groups[number/pageSize], number%pageSize
+	g, wanted := &l.groups[number/PageSize], number%PageSize
 	spellings, dropped := g.spellings, g.dropped
 	if dropped>>wanted&1 != 0 {
 		spellings, dropped = l.spillFile.Get(g.place), 0
@@ -82,7 +83,7 @@ func (l *looseIDs) whole(g *looseGroup) string {
 // drop leaves some of the ids of a group to the spill file. It does nothing while the group fills.
 func (l *looseIDs) drop(group, which uint32) {
 	g := &l.groups[group]
-	if which&^g.dropped == 0 || group >= l.total/pageSize {
+	if which&^g.dropped == 0 || group >= l.total/PageSize {
 		return
 	}
 	if g.place == 0 {
@@ -99,13 +100,13 @@ func (l *looseIDs) drop(group, which uint32) {
 
 func (l *looseIDs) top(client intern.Hash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
 
-func (l *looseIDs) mark(client intern.Hash, counter uint64) (word *uint64, bit uint64) {
-	return &l.marks[(uint64(client)+counter/64)%uint64(len(l.marks))], 1 << ((uint64(client>>16) + counter) % 64)
+func (l *looseIDs) filterBit(client intern.Hash, counter uint64) (word *uint64, bit uint64) {
+	return &l.filter[(uint64(client)+counter/64)%uint64(len(l.filter))], 1 << ((uint64(client>>16) + counter) % 64)
 }
 
 // mayHave reports false only for a CLIENT:COUNTER that is not loose.
 func (l *looseIDs) mayHave(client intern.Hash, counter uint64) bool {
-	word, bit := l.mark(client, counter)
+	word, bit := l.filterBit(client, counter)
 	return counter < *l.top(client) && *word&bit != 0
 }
 
@@ -120,32 +121,32 @@ func (l *looseIDs) candidates(hash intern.Hash) iter.Seq[uint32] {
 	}
 }
 
-func (l *looseIDs) find(id string) key {
+func (l *looseIDs) find(id string) Key {
 	spelling := mem.Frozen(schema.AppendPackedID(make([]byte, 0, schema.PackedIDRoom), id))
 	return l.findSpelled(spelling, intern.HashOf(spelling))
 }
 
-func (l *looseIDs) findSpelled(spelling string, hash intern.Hash) key {
+func (l *looseIDs) findSpelled(spelling string, hash intern.Hash) Key {
 	for n := range l.candidates(hash) {
 		if l.spelling(n) == spelling {
-			return l.groups[n/pageSize].first + key(n%pageSize)
+			return l.groups[n/PageSize].first + Key(n%PageSize)
 		}
 	}
-	return noKey
+	return None
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(spelling string, hash intern.Hash, k key) {
-	if l.total%pageSize == 0 {
+func (l *looseIDs) add(spelling string, hash intern.Hash, k Key) {
+	if l.total%PageSize == 0 {
 		l.groups, l.text = append(mem.WithRoom(l.groups), looseGroup{first: k}), nil
 	}
 	g := &l.groups[len(l.groups)-1]
 	if l.text == nil {
-		l.text = append(make([]byte, 0, pageSize*(2+len(schema.UUID{}))), g.spellings...)
+		l.text = append(make([]byte, 0, PageSize*(2+len(schema.UUID{}))), g.spellings...)
 	}
 	l.text = append(binary.AppendUvarint(l.text, uint64(len(spelling))), spelling...)
 	g.spellings = mem.Frozen(l.text)
-	if l.enter(g.spellings[len(l.text)-len(spelling):], hash); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
+	if l.enter(g.spellings[len(l.text)-len(spelling):], hash); l.total%PageSize == 0 && len(l.text) < cap(l.text) {
 		g.spellings = string(l.text)
 	}
 }
@@ -155,7 +156,7 @@ func (l *looseIDs) enter(spelling string, hash intern.Hash) {
 	if other, ok := strings.CutPrefix(spelling, schema.PackedText); ok {
 		if client, counter, ok := schema.SplitID(other); ok {
 			hash := intern.HashOf(client)
-			word, bit := l.mark(hash, counter)
+			word, bit := l.filterBit(hash, counter)
 			*l.top(hash), *word = max(*l.top(hash), counter+1), *word|bit
 		}
 	}
@@ -199,3 +200,22 @@ func (l *looseIDs) insert(e looseEntry) {
 }
 
 func (l *looseIDs) home(hash intern.Hash) int { return int(uint64(hash) * uint64(l.homes) >> 32) }
+
+// transferLoose leaves out the index, which depends on this process's seed.
+func transferLoose(t *tape.Tape, l *looseIDs) {
+	var group uint32
+	tape.List(t, &l.groups, func(g *looseGroup) {
+		whole, dropped := l.whole(g), g.dropped
+		t.Text(&whole)
+		tape.Word(t, &g.first)
+		if tape.Word(t, &dropped); t.Loading() {
+			g.spellings = whole
+			for _, spelling := range spellingsIn(whole, 0) {
+				l.enter(spelling, intern.HashOf(spelling))
+			}
+			l.drop(group, dropped)
+		}
+		group++
+		t.Flush()
+	})
+}
