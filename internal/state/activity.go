@@ -94,7 +94,7 @@ func (v *view) concerned(x *labelIndex, now, before map[downtime]outage) map[int
 			}
 			for _, c := range v.rows.appendClaims(nil, d.resourceNumber, d.Window, math.MaxInt) {
 				v.spend(1)
-				groups[x.groupOf(v.rows.holder(c.booking).owner).number] = true
+				groups[x.groupOf(v.rows.holder(c.Booking).owner).number] = true
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,7 +66,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 	} else if s.resources == nil && (s.Start == 0 || s.End == schema.MinuteMax) {
 		return false // it would have to read most of every calendar
 	}
-	var claims []claim
+	var claims []calendar.Claim
 	for n := resourceNumber(0); int(n) < len(s.fleet.members) && budget >= 0; n++ {
 		for w, batch := rest, 2; s.counts(n) && w.Start < w.End && budget >= 0; batch = min(2*batch, 256) {
 			claims = s.rows.appendClaims(claims[:0], n, w, batch)
@@ -85,17 +86,17 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 	return budget >= 0
 }
 
-func (s *bookingSearch) considerClaim(n resourceNumber, c claim) {
-	r := s.rows.holder(c.booking)
+func (s *bookingSearch) considerClaim(n resourceNumber, c calendar.Claim) {
+	r := s.rows.holder(c.Booking)
 	if !s.selection.has(r.owner) {
 		return
 	}
 	if r.is(several) {
-		if first, _ := s.firstInWindow(c.booking, r); first.resource != n || first.Start != c.Start {
+		if first, _ := s.firstInWindow(c.Booking, r); first.resource != n || first.Start != c.Start {
 			return
 		}
 	}
-	s.list.add(s.rank(c.booking, r, c.Start), c.booking)
+	s.list.add(s.rank(c.Booking, r, c.Start), c.Booking)
 }
 
 // among looks at some active bookings. Most are ruled out by their records alone.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
@@ -185,7 +186,7 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 		}
 		return
 	}
-	var claims []claim
+	var claims []calendar.Claim
 	one, seen := make([]grant, 1), map[ids.Key]bool{}
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
@@ -194,17 +195,17 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 				continue
 			}
 			// A booking is met more than once if it has several slots, or its slot is in several downtimes.
-			r, m := v.rows.record(c.booking), v.fleet.members[n]
-			if !owners.has(r.owner) || seen[c.booking] {
+			r, m := v.rows.record(c.Booking), v.fleet.members[n]
+			if !owners.has(r.owner) || seen[c.Booking] {
 				continue
 			} else if r.is(several) || len(m.windows) > 0 {
-				seen[c.booking] = true
+				seen[c.Booking] = true
 			}
 			slots := append(one[:0], grant{Window: c.Window, resource: n})
 			if r.is(several) {
-				slots = v.slotsOf(c.booking, r)
+				slots = v.slotsOf(c.Booking, r)
 			}
-			f(c.booking, r, spanOf(slots), slots)
+			f(c.Booking, r, spanOf(slots), slots)
 		}
 	}
 }
@@ -291,8 +292,8 @@ func (v *view) blame(found finding, c *Change) string {
 				continue
 			}
 			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*schema.SlotsMax+1) {
-				if other.booking != found.key && (found.refill == nil || other.booking != found.refill.by) {
-					return v.names.owners.name(v.rows.record(other.booking).owner)
+				if other.Booking != found.key && (found.refill == nil || other.Booking != found.refill.by) {
+					return v.names.owners.name(v.rows.record(other.Booking).owner)
 				}
 			}
 		case c.Cause == schema.CauseOutOfService:

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/spill"
@@ -70,7 +71,7 @@ func transferTables(t *tape.Tape, s *Tables) {
 	tape.Word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.Failed(); n++ {
 		if transferResource(t, s, n); !t.Failed() {
-			transferCalendar(t, &s.calendars[n])
+			calendar.Transfer(t, &s.calendars[n])
 			tape.Word(t, &s.fleet.members[n].outage.hash)
 			tape.Word(t, &s.fleet.members[n].outage.by)
 		}
@@ -166,22 +167,4 @@ func transferResource(t *tape.Tape, s *Tables, n int) {
 		return
 	}
 	s.putMember(newMember(&r, &member{}, s.names.tagLists))
-}
-
-func transferCalendar(t *tape.Tape, c *calendar) {
-	tape.Word(t, &c.base)
-	tape.Word(t, &c.endShift)
-	tape.Word(t, &c.lengthShift)
-	if tape.Word(t, &c.extraWords); t.Loading() {
-		c.owned = true
-	}
-	tape.List(t, &c.leaves, func(b *branch) {
-		if tape.Word(t, &b.bound); t.Loading() {
-			b.leaf = new(emptyLeaf)
-		}
-		l := b.leaf
-		for i := range min(t.Count(l.rank(vacant, c.words()), 8), leafWords) {
-			t.Long(&l[i])
-		}
-	})
 }

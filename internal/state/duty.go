@@ -48,7 +48,7 @@ func (v *view) Booked(times []schema.Window, resource string, w schema.Window, e
 	}
 	v.spare.claims = v.rows.appendClaims(v.spare.claims[:0], n, w, math.MaxInt)
 	for _, c := range v.spare.claims {
-		if !slices.Contains(others, c.booking) {
+		if !slices.Contains(others, c.Booking) {
 			times = append(times, c.Window)
 		}
 	}

@@ -103,8 +103,8 @@ func (t *Tables) ownPostings() iter.Seq[posting] {
 func (t *Tables) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
 	return func(yield func(resourceNumber, schema.Window) bool) {
 		for n := range t.calendars {
-			t.spend(len(t.calendars[n].leaves) * workPerPage)
-			for c := range t.calendars[n].during(schema.Window{End: schema.MinuteMax}) {
+			t.spend(t.calendars[n].Size() * workPerPage)
+			for c := range t.calendars[n].During(schema.Window{End: schema.MinuteMax}) {
 				if !yield(resourceNumber(n), c.Window) {
 					return
 				}

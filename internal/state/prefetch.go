@@ -50,12 +50,11 @@ func (f *follower) prepare(from int) {
 	f.findSlots()
 	f.fetchPuts()
 	for _, s := range f.places {
-		f.calendars[s.resource].fetchBounds(&f.ahead)
+		f.calendars[s.resource].FetchBounds(&f.ahead)
 	}
 	f.ahead.Load()
 	for _, s := range f.places {
-		c := &f.calendars[s.resource]
-		c.hint = c.fetchLeaf(&f.ahead, s.start)
+		f.calendars[s.resource].Prepare(&f.ahead, s.start)
 	}
 	f.ahead.Load()
 }
@@ -259,22 +258,4 @@ func (l *ledger) fetchAnnexes(q *prefetch.Batch, n int, keys uint32) {
 		row, _ := l.row(ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys)))
 		l.fetchAnnexOf(q, row)
 	}
-}
-
-// fetchBounds is for a short list. A search of a long one touches few of its lines, and such a calendar is busy enough to be in the cache.
-func (c *calendar) fetchBounds(q *prefetch.Batch) {
-	if n := uintptr(len(c.leaves)); n > 0 {
-		const size = unsafe.Sizeof(branch{})
-		q.Four(uintptr(unsafe.Pointer(unsafe.SliceData(c.leaves))), n/3*size, (n-1-n/3)*size, (n-1)*size)
-	}
-}
-
-// fetchLeaf returns the number of the leaf.
-func (c *calendar) fetchLeaf(q *prefetch.Batch, m schema.Minute) (n uint32) {
-	if len(c.leaves) > 0 {
-		n = uint32(c.searchLeaves(m))
-		l := c.leaves[n].leaf
-		q.Four(uintptr(unsafe.Pointer(l)), prefetch.LineBytes, 2*prefetch.LineBytes, 3*prefetch.LineBytes)
-	}
-	return n
 }

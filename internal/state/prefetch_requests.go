@@ -140,12 +140,12 @@ func (t *Tables) fetchBookings(q *prefetch.Batch, edits []comingID, slots []comi
 func (t *Tables) fetchCalendars(q *prefetch.Batch, slots []comingSlot) {
 	q.Send()
 	for _, s := range slots {
-		t.calendars[s.resource].fetchBounds(q)
+		t.calendars[s.resource].FetchBounds(q)
 		prefetch.Whole(q, t.fleet.members[s.resource])
 	}
 	q.Send()
 	for _, s := range slots {
-		t.calendars[s.resource].fetchLeaf(q, s.start)
+		t.calendars[s.resource].FetchLeaf(q, s.start)
 		prefetch.Text(q, t.fleet.members[s.resource].ID)
 	}
 }
@@ -161,10 +161,10 @@ func fetchOwnCalendars(q *prefetch.Batch, calendars []*ownCalendar, slots []comi
 	}
 	q.Send()
 	for _, s := range used {
-		calendars[s.resource].fetchBounds(q)
+		calendars[s.resource].FetchBounds(q)
 	}
 	q.Send()
 	for _, s := range used {
-		calendars[s.resource].fetchLeaf(q, s.start)
+		calendars[s.resource].FetchLeaf(q, s.start)
 	}
 }

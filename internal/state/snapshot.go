@@ -57,8 +57,7 @@ func (o *Overlay) Snapshot() Reader {
 	s := t.Overlay()
 	s.versions, s.calendars = o.versions.clone(), make([]*ownCalendar, len(o.calendars))
 	for _, n := range o.used {
-		o.calendars[n].owned = false
-		s.calendars[n] = new(*o.calendars[n])
+		s.calendars[n] = &ownCalendar{o.calendars[n].Fork(), o.calendars[n].hides}
 	}
 	s.granted, s.wants = slices.Clone(o.granted), slices.Clone(o.wants)
 	s.board, s.extras, s.passed = maps.Clone(o.board), maps.Clone(o.extras), maps.Clone(o.passed)

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/release"
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/spill"
 )
@@ -17,8 +18,8 @@ import (
 type Tables struct {
 	view
 	ledger    ledger
-	calendars []calendar // by resource
-	deferred  [][]byte   // by resource; see deferOrder
+	calendars []calendar.Calendar // by resource
+	deferred  [][]byte            // by resource; see deferOrder
 	clients   clientOwners
 	wants     spill.List        // see wants.go
 	edits     spill.List        // see edits.go
@@ -40,7 +41,7 @@ type Tables struct {
 type gap struct {
 	schema.Window
 	resource resourceNumber
-	at       int // see calendar.gapFor
+	at       int // see calendar.Calendar.GapFor
 }
 
 // New returns the state before the first write.
@@ -64,11 +65,11 @@ func (t *Tables) SetSpilling(s spill.Policy) {
 
 // Fork returns an independent copy, which shares memory until either side changes it.
 func (t *Tables) Fork() *Tables {
-	for i := range t.calendars {
-		t.calendars[i].owned = false
-	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: make([]calendar.Calendar, len(t.calendars)), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
+	for n := range t.calendars {
+		fork.calendars[n] = t.calendars[n].Fork()
+	}
 	fork.deferred = make([][]byte, len(t.deferred))
 	for n, edits := range t.deferred {
 		fork.deferred[n] = slices.Clip(edits)
@@ -183,20 +184,19 @@ func (t *Tables) appendHeld(slots []grant, r record, further string) []grant {
 }
 
 func (t *Tables) grantAt(s slotRef) grant {
-	h, _, _ := t.calendars[s.resource].find(s.start)
-	return grant{h.Window, s.resource, s.choice}
+	return grant{t.calendars[s.resource].At(s.start).Window, s.resource, s.choice}
 }
 
 func (t *Tables) claimant(n resourceNumber, w schema.Window, self ids.Key) ids.Key {
 	c := &t.calendars[n]
-	if t.gap = (gap{w, n, c.gapFor(w)}); t.gap.at >= 0 {
+	if t.gap = (gap{w, n, c.GapFor(w)}); t.gap.at >= 0 {
 		return ids.None
 	}
-	return c.claimant(w, self)
+	return c.Claimant(w, self)
 }
 
-func (t *Tables) appendClaims(claims []claim, n resourceNumber, w schema.Window, limit int) []claim {
-	return t.calendars[n].appendDuring(claims, w, limit)
+func (t *Tables) appendClaims(claims []calendar.Claim, n resourceNumber, w schema.Window, limit int) []calendar.Claim {
+	return t.calendars[n].AppendDuring(claims, w, limit)
 }
 
 func (t *Tables) setRecord(k ids.Key, r record) {
@@ -214,14 +214,14 @@ func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []g
 	t.writes.booking(k, released, granted)
 	t.noteBooking(k, e.owner, r.owner, released, granted)
 	for _, g := range released {
-		if t.calendars[g.resource].remove(g.Start); g.resource == t.gap.resource {
+		if t.calendars[g.resource].Remove(g.Start); g.resource == t.gap.resource {
 			t.gap.at = -1
 		}
 	}
 	for i := len(granted) - 1; i >= 0; i-- {
 		g := granted[i]
-		if c, h := &t.calendars[g.resource], (claim{g.Window, k}); t.gap.Window != g.Window || t.gap.resource != g.resource || !c.fill(t.gap.at, h) {
-			c.add(h)
+		if c, h := &t.calendars[g.resource], (calendar.Claim{Window: g.Window, Booking: k}); t.gap.Window != g.Window || t.gap.resource != g.resource || !c.Fill(t.gap.at, h) {
+			c.Add(h)
 		}
 		t.gap.at = -1
 	}
@@ -231,7 +231,7 @@ func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []g
 
 func (t *Tables) putMember(m *member) {
 	if t.writes.put(t.fleet, m); t.fleet.put(m) == nil {
-		t.calendars = append(t.calendars, calendar{})
+		t.calendars = append(t.calendars, calendar.Calendar{})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
 )
 
@@ -62,9 +63,9 @@ type tile struct {
 // A takenIndex holds the tiles that searches have needed. Its zero value is empty.
 type takenIndex struct {
 	tiles  map[tileID]*tile
-	order  []tileID // oldest first
-	claims []claim  // scratch
-	forgot int      // slots, since idle tiles were last dropped
+	order  []tileID         // oldest first
+	claims []calendar.Claim // scratch
+	forgot int              // slots, since idle tiles were last dropped
 }
 
 // A probe is the part of the index that can tell whether a resource is taken in one window.
@@ -144,7 +145,7 @@ func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, 
 	p[0].learned++
 	p[1].learned++
 	for _, h := range x.claims {
-		if h.booking != self {
+		if h.Booking != self {
 			p[0].words[n] |= p[0].id.touched(h.Window)
 			p[1].words[n] |= p[1].id.touched(h.Window)
 		}

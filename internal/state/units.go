@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
 )
 
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
@@ -10,7 +11,7 @@ func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, 
 	v.reads.all()
 	incident, kind = labelKey(incident), fold.Key(kind)
 	matches := map[owner]bool{}
-	var claims []claim
+	var claims []calendar.Claim
 	looked = len(v.fleet.members) / membersPerLook
 	for _, n := range v.fleet.byID { // their numbers may differ between views
 		if v.fleet.members[n].kindKey != kind {
@@ -21,7 +22,7 @@ func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, 
 			return units, looked
 		}
 		for _, c := range claims {
-			o := v.rows.record(c.booking).owner
+			o := v.rows.record(c.Booking).owner
 			match, known := matches[o]
 			if !known {
 				match = v.names.owners.key(o, byIncident) == incident

@@ -1,4 +1,13 @@
-package state
+// Package calendar keeps the claims that bookings have on one resource, and finds those that overlap a window of time.
+//
+// Calendars are far larger than any cache, so a write costs what it touches of them. The claims therefore lie
+// in small leaves with some room to spare, and a lookup or a change needs the list of branches and one leaf.
+//
+// Invariants:
+//
+//  1. No two claims of a calendar overlap. Add panics rather than let them, so this is the last guard against a double booking.
+//  2. A fork never sees a later change to the calendar that it was made from, nor the other way round.
+package calendar
 
 import (
 	"fmt"
@@ -12,19 +21,17 @@ import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/tape"
 )
 
-// A claim is the slot that a booking has in the calendar of one resource.
-type claim struct {
+// A Claim is the slot that a booking has in the calendar of one resource.
+type Claim struct {
 	schema.Window
-	booking ids.Key
+	Booking ids.Key
 }
 
-// A calendar lists the claims of one resource in order of time. They never overlap.
-//
-// Calendars are far larger than any cache, so a write costs what it touches of them. The claims therefore lie
-// in small leaves with some room to spare, and a lookup or a change needs the list of branches and one leaf.
-type calendar struct {
+// A Calendar lists the claims of one resource in order of time. The zero value is empty.
+type Calendar struct {
 	leaves []branch
 	claimFormat
 	hint  uint32 // the leaf that was last fetched for a commit
@@ -56,10 +63,10 @@ type claimFormat struct {
 var wideClaims = claimFormat{endShift: 32, extraWords: 1}
 
 // formatFor returns a format for some claims, and for those that are likely to follow.
-func formatFor(claims []claim) claimFormat {
+func formatFor(claims []Claim) claimFormat {
 	first, last, longest, topKey := schema.MinuteMax, schema.Minute(0), schema.Minute(0), ids.Key(0)
 	for _, h := range claims {
-		first, last, longest, topKey = min(first, h.End), max(last, h.End), max(longest, h.End-h.Start), max(topKey, h.booking)
+		first, last, longest, topKey = min(first, h.End), max(last, h.End), max(longest, h.End-h.Start), max(topKey, h.Booking)
 	}
 	endBits, lengthBits, keyBits := bits.Len32(uint32(last-first)+1), bits.Len32(uint32(longest)), bits.Len32(uint32(topKey))
 	spare := 64 - endBits - lengthBits - keyBits
@@ -77,9 +84,9 @@ func (f *claimFormat) words() int { return 1 + int(f.extraWords) }
 // endMax is what a vacant word has in the place of an end.
 func (f *claimFormat) endMax() uint64 { return vacant >> (f.endShift & 63) }
 
-func (f *claimFormat) fits(h claim) bool {
+func (f *claimFormat) fits(h Claim) bool {
 	return h.End >= f.base && uint64(h.End-f.base) < f.endMax() && uint64(h.End-h.Start)>>((f.endShift-f.lengthShift)&63) == 0 &&
-		(uint64(h.booking)>>(f.lengthShift&63) == 0 || f.extraWords > 0)
+		(uint64(h.Booking)>>(f.lengthShift&63) == 0 || f.extraWords > 0)
 }
 
 func (f *claimFormat) window(word uint64) schema.Window {
@@ -87,18 +94,18 @@ func (f *claimFormat) window(word uint64) schema.Window {
 	return schema.Window{Start: end - schema.Minute(word&(1<<(f.endShift&63)-1)>>(f.lengthShift&63)), End: end}
 }
 
-func (f *claimFormat) read(words []uint64) claim {
-	h := claim{f.window(words[0]), ids.Key(words[0] & (1<<(f.lengthShift&63) - 1))}
+func (f *claimFormat) read(words []uint64) Claim {
+	h := Claim{f.window(words[0]), ids.Key(words[0] & (1<<(f.lengthShift&63) - 1))}
 	if f.extraWords > 0 {
-		h.booking = ids.Key(words[1])
+		h.Booking = ids.Key(words[1])
 	}
 	return h
 }
 
-func (f *claimFormat) write(words []uint64, h claim) {
+func (f *claimFormat) write(words []uint64, h Claim) {
 	words[f.extraWords] = 0
 	words[0] = uint64(h.End-f.base)<<(f.endShift&63) | uint64(h.End-h.Start)<<(f.lengthShift&63)
-	words[f.extraWords] |= uint64(h.booking)
+	words[f.extraWords] |= uint64(h.Booking)
 }
 
 // ifBelow returns n if a < b, and otherwise zero. A search that branched would guess wrong at every other step.
@@ -121,14 +128,14 @@ func (l *leaf) rank(w uint64, wordsEach int) (at int) {
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
-func (c *calendar) leafAfter(m schema.Minute) int {
+func (c *Calendar) leafAfter(m schema.Minute) int {
 	if n := int(c.hint); n < len(c.leaves) && c.leaves[n].bound > m && (n == 0 || c.leaves[n-1].bound <= m) {
 		return n
 	}
 	return c.searchLeaves(m)
 }
 
-func (c *calendar) searchLeaves(m schema.Minute) (n int) {
+func (c *Calendar) searchLeaves(m schema.Minute) (n int) {
 	for size := len(c.leaves); size > 1; size -= size >> 1 {
 		n += ifBelow(uint64(c.leaves[n+size>>1-1].bound), uint64(m)+1, size>>1)
 	}
@@ -136,15 +143,15 @@ func (c *calendar) searchLeaves(m schema.Minute) (n int) {
 }
 
 // seek returns that leaf, and the place for such a claim in it. All claims from there on end after m.
-func (c *calendar) seek(m schema.Minute) (n, at int) {
+func (c *Calendar) seek(m schema.Minute) (n, at int) {
 	n = c.leafAfter(m)
 	end := min(uint64(max(int64(m)+1-int64(c.base), 0)), c.endMax())
 	return n, c.leaves[n].rank(end<<(c.endShift&63), c.words())
 }
 
-// during yields the claims that overlap w, in order.
-func (c *calendar) during(w schema.Window) iter.Seq[claim] {
-	return func(yield func(claim) bool) {
+// During yields the claims that overlap w, in order.
+func (c *Calendar) During(w schema.Window) iter.Seq[Claim] {
+	return func(yield func(Claim) bool) {
 		if len(c.leaves) == 0 {
 			return
 		}
@@ -158,9 +165,9 @@ func (c *calendar) during(w schema.Window) iter.Seq[claim] {
 	}
 }
 
-// appendDuring appends the first limit claims that overlap w.
-func (c *calendar) appendDuring(claims []claim, w schema.Window, limit int) []claim {
-	for h := range c.during(w) {
+// AppendDuring appends the first limit claims that overlap w.
+func (c *Calendar) AppendDuring(claims []Claim, w schema.Window, limit int) []Claim {
+	for h := range c.During(w) {
 		if limit--; limit < 0 {
 			break
 		}
@@ -169,18 +176,33 @@ func (c *calendar) appendDuring(claims []claim, w schema.Window, limit int) []cl
 	return claims
 }
 
-// claimant returns the first booking other than self that has part of w, or None.
-func (c *calendar) claimant(w schema.Window, self ids.Key) ids.Key {
-	for h := range c.during(w) {
-		if h.booking != self {
-			return h.booking
+// Claimant returns the first booking other than self that has part of w, or None.
+func (c *Calendar) Claimant(w schema.Window, self ids.Key) ids.Key {
+	for h := range c.During(w) {
+		if h.Booking != self {
+			return h.Booking
 		}
 	}
 	return ids.None
 }
 
+// At returns the claim that starts at a minute, which must exist.
+func (c *Calendar) At(start schema.Minute) Claim {
+	h, _, _ := c.find(start)
+	return h
+}
+
+// Size counts the leaves, each of which has up to 32 claims.
+func (c *Calendar) Size() int { return len(c.leaves) }
+
+// Fork returns an independent copy. The two share their memory until either changes.
+func (c *Calendar) Fork() Calendar {
+	c.owned = false
+	return *c
+}
+
 // find returns a claim that must exist, and its place.
-func (c *calendar) find(start schema.Minute) (h claim, n, at int) {
+func (c *Calendar) find(start schema.Minute) (h Claim, n, at int) {
 	if n, at = c.seek(start); at == leafWords || c.leaves[n].leaf[at] == vacant {
 		n, at = n+1, 0
 	}
@@ -192,20 +214,20 @@ func (c *calendar) find(start schema.Minute) (h claim, n, at int) {
 	panic(fmt.Sprintf("state: no claim starts at minute %d", start))
 }
 
-// add takes a claim whose window is free.
-func (c *calendar) add(h claim) {
+// Add takes a claim whose window is free.
+func (c *Calendar) Add(h Claim) {
 	if !c.addIfFree(h) {
 		panic(fmt.Sprintf("state: claim %v overlaps another", h))
 	}
 }
 
-func (c *calendar) addIfFree(h claim) bool {
+func (c *Calendar) addIfFree(h Claim) bool {
 	if c.own(); !c.fits(h) {
 		c.layOutFor(h)
 	}
-	if c.fill(c.gapFor(h.Window), h) {
+	if c.Fill(c.GapFor(h.Window), h) {
 		return true
-	} else if c.claimant(h.Window, ids.None) != ids.None {
+	} else if c.Claimant(h.Window, ids.None) != ids.None {
 		return false
 	}
 	n, at := c.seek(h.End - 1)
@@ -213,12 +235,12 @@ func (c *calendar) addIfFree(h claim) bool {
 		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
 	}
-	return c.fill(n*leafWords+at, h)
+	return c.Fill(n*leafWords+at, h)
 }
 
-// gapFor returns the place, among the words of all leaves, at which a window that is free would go. It returns -1 if that is not
+// GapFor returns the place, among the words of all leaves, at which a window that is free would go. It returns -1 if that is not
 // free, or if a neighbour in another leaf might overlap it.
-func (c *calendar) gapFor(w schema.Window) int {
+func (c *Calendar) GapFor(w schema.Window) int {
 	if len(c.leaves) == 0 {
 		return -1
 	}
@@ -232,8 +254,8 @@ func (c *calendar) gapFor(w schema.Window) int {
 	return n*leafWords + at
 }
 
-// fill puts a claim into its gap. It reports false if there is none, or if the calendar has to be prepared for it.
-func (c *calendar) fill(gap int, h claim) bool {
+// Fill puts a claim into its gap. It reports false if there is none, or if the calendar has to be prepared for it.
+func (c *Calendar) Fill(gap int, h Claim) bool {
 	if gap < 0 || !c.owned || !c.fits(h) {
 		return false
 	}
@@ -246,8 +268,8 @@ func (c *calendar) fill(gap int, h claim) bool {
 	return true
 }
 
-// remove returns the window of the claim.
-func (c *calendar) remove(start schema.Minute) schema.Window {
+// Remove returns the window of the claim.
+func (c *Calendar) Remove(start schema.Minute) schema.Window {
 	c.own()
 	h, n, at := c.find(start)
 	l, size := c.leaves[n].leaf, c.words()
@@ -259,21 +281,21 @@ func (c *calendar) remove(start schema.Minute) schema.Window {
 	return h.Window
 }
 
-// clear removes all claims, and keeps the memory.
-func (c *calendar) clear() {
+// Clear removes all claims, and keeps the memory.
+func (c *Calendar) Clear() {
 	if c.own(); len(c.leaves) > 0 {
 		c.leaves, c.leaves[0].bound = c.leaves[:1], math.MaxUint32
 		c.leaves[0].fill(nil)
 	}
 }
 
-func (c *calendar) own() {
+func (c *Calendar) own() {
 	if !c.owned {
 		c.copyLeaves()
 	}
 }
 
-func (c *calendar) copyLeaves() {
+func (c *Calendar) copyLeaves() {
 	c.leaves, c.owned = slices.Clone(c.leaves), true
 	for n, l := range c.leaves {
 		c.leaves[n].leaf = new(*l.leaf)
@@ -289,7 +311,7 @@ func (l *leaf) fill(words []uint64) {
 
 // makeRoom shares the claims of a full leaf with its neighbours, and with a new leaf if those are nearly full too.
 // Leaves are then over eight tenths full, where splitting one in two would leave them seven tenths full.
-func (c *calendar) makeRoom(n, at int) {
+func (c *Calendar) makeRoom(n, at int) {
 	if n == len(c.leaves)-1 && at == leafWords { // claims that come in order of time leave full leaves behind
 		c.addLeaf(n)
 		c.leaves[n].bound = c.read(c.leaves[n].leaf[leafWords-c.words():]).End
@@ -316,12 +338,12 @@ func (c *calendar) makeRoom(n, at int) {
 }
 
 // addLeaf puts an empty leaf after leaf n, with the same bound.
-func (c *calendar) addLeaf(n int) {
+func (c *Calendar) addLeaf(n int) {
 	c.leaves = slices.Insert(mem.WithRoom(c.leaves), n+1, branch{new(emptyLeaf), c.leaves[n].bound})
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.
-func (c *calendar) spread(words []uint64, from, to int) {
+func (c *Calendar) spread(words []uint64, from, to int) {
 	for n, size := from, c.words(); n < to; n++ {
 		share := len(words) / size / (to - n) * size
 		if c.leaves[n].fill(words[:share]); n < to-1 {
@@ -332,9 +354,9 @@ func (c *calendar) spread(words []uint64, from, to int) {
 }
 
 // layOutFor changes to a format that can also take h.
-func (c *calendar) layOutFor(h claim) {
+func (c *Calendar) layOutFor(h Claim) {
 	const few = 4 * leafWords // most calendars have, when they outgrow their format
-	claims := c.appendDuring(slices.Grow(make([]claim, 0, few), len(c.leaves)*leafWords+1), schema.Window{End: schema.MinuteMax}, math.MaxInt)
+	claims := c.AppendDuring(slices.Grow(make([]Claim, 0, few), len(c.leaves)*leafWords+1), schema.Window{End: schema.MinuteMax}, math.MaxInt)
 	c.claimFormat = formatFor(append(claims, h))
 	words := mem.Resize(make([]uint64, 0, few), len(claims)*c.words())
 	for i, h := range claims {
@@ -346,4 +368,44 @@ func (c *calendar) layOutFor(h claim) {
 	}
 	c.leaves, c.leaves[count-1].bound = c.leaves[:count], math.MaxUint32
 	c.spread(words, 0, count)
+}
+
+// FetchBounds adds the list of leaves to a batch, or four lines of a long one. A search of a long one touches few of its lines, and such a calendar is busy enough to be in the cache.
+func (c *Calendar) FetchBounds(q *prefetch.Batch) {
+	if n := uintptr(len(c.leaves)); n > 0 {
+		const size = unsafe.Sizeof(branch{})
+		q.Four(uintptr(unsafe.Pointer(unsafe.SliceData(c.leaves))), n/3*size, (n-1-n/3)*size, (n-1)*size)
+	}
+}
+
+// Prepare is FetchLeaf for a calendar that is about to change. It remembers the leaf, and so is not for one that others are reading.
+func (c *Calendar) Prepare(q *prefetch.Batch, m schema.Minute) { c.hint = c.FetchLeaf(q, m) }
+
+// FetchLeaf adds the leaf for a minute to a batch, and returns its number. It follows FetchBounds.
+func (c *Calendar) FetchLeaf(q *prefetch.Batch, m schema.Minute) (n uint32) {
+	if len(c.leaves) > 0 {
+		n = uint32(c.searchLeaves(m))
+		l := c.leaves[n].leaf
+		q.Four(uintptr(unsafe.Pointer(l)), prefetch.LineBytes, 2*prefetch.LineBytes, 3*prefetch.LineBytes)
+	}
+	return n
+}
+
+// Transfer passes a calendar through a tape.
+func Transfer(t *tape.Tape, c *Calendar) {
+	tape.Word(t, &c.base)
+	tape.Word(t, &c.endShift)
+	tape.Word(t, &c.lengthShift)
+	if tape.Word(t, &c.extraWords); t.Loading() {
+		c.owned = true
+	}
+	tape.List(t, &c.leaves, func(b *branch) {
+		if tape.Word(t, &b.bound); t.Loading() {
+			b.leaf = new(emptyLeaf)
+		}
+		l := b.leaf
+		for i := range min(t.Count(l.rank(vacant, c.words()), 8), leafWords) {
+			t.Long(&l[i])
+		}
+	})
 }
