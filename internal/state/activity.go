@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -33,7 +34,7 @@ func (t *Tables) Activity(owners []string, last Activity) Activity {
 
 // Activity implements Reader. An overlay is built again and again with the same rows, so it goes by what those say.
 func (o *Overlay) Activity(owners []string, last Activity) Activity {
-	x := o.labelIndex(byOwner)
+	x := o.labelIndex(names.ByOwner)
 	sums := make([]uint64, x.groups())
 	for v := range o.versions.all {
 		if !v.hasRow() {
@@ -66,7 +67,7 @@ func mix(a, b uint64) uint64 {
 }
 
 func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []uint64) Activity {
-	x, a := v.labelIndex(byOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
+	x, a := v.labelIndex(names.ByOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
 	a.Outages, a.downtimes = make([]bool, len(owners)), map[downtime]outage{}
 	for n, w := range v.downtimes() {
 		a.downtimes[downtime{n, w}] = v.outageOf([]grant{{Window: w, resource: n}})
@@ -102,7 +103,7 @@ func (v *view) concerned(x *labelIndex, now, before map[downtime]outage) map[int
 }
 
 // noteChange records that the commit at hand changes one of an owner's rows.
-func (t *Tables) noteChange(x *labelIndex, o owner) {
+func (t *Tables) noteChange(x *labelIndex, o names.Owner) {
 	n := x.groupOf(o).number
 	for n >= len(t.changedAt) {
 		t.changedAt = append(t.changedAt, 0)
@@ -111,14 +112,14 @@ func (t *Tables) noteChange(x *labelIndex, o owner) {
 }
 
 // noteBooking is called before a booking gets an owner and slots in the place of others.
-func (t *Tables) noteBooking(k ids.Key, before, o owner, released, granted []grant) {
-	index := &t.names.owners.index
+func (t *Tables) noteBooking(k ids.Key, before, o names.Owner, released, granted []grant) {
+	index := &t.names.index
 	if *index == (listIndex{}) {
 		return
 	} else if index.noteBooking(k, o, granted); index.numbers != nil && len(granted) > 0 {
 		index.numbers.note(k, o)
 	}
-	if x := index.labels[byOwner]; x != nil {
+	if x := index.labels[names.ByOwner]; x != nil {
 		if t.noteChange(x, o); len(released) > 0 {
 			t.noteChange(x, before)
 		}
@@ -127,9 +128,9 @@ func (t *Tables) noteBooking(k ids.Key, before, o owner, released, granted []gra
 
 // noteNotices is called before a key gets some notices in the place of others.
 func (t *Tables) noteNotices(k ids.Key, before, notices string) {
-	index := &t.names.owners.index
+	index := &t.names.index
 	index.noteNotices(k, notices)
-	if x := index.labels[byOwner]; x != nil {
+	if x := index.labels[names.ByOwner]; x != nil {
 		for _, rows := range [...]string{before, notices} {
 			for h := range heads(rows) {
 				t.noteChange(x, h.owner)

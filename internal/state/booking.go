@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // or is cmp.Or for two texts, in a quarter of the time.
@@ -106,12 +107,12 @@ func (v *view) setRow(c *change, e *schema.Effect, r record) {
 
 // replaceRow is setRow, given the slots that the booking has.
 func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []grant) {
-	labels := v.names.owners.label(labelRow{schema.Labels{Owner: or(e.Owner, c.By), Crew: e.Crew, Incident: e.Incident}, e.Maker, e.Noted})
+	labels := v.names.owners.Label(names.Labels{Labels: schema.Labels{Owner: or(e.Owner, c.By), Crew: e.Crew, Incident: e.Incident}, Maker: e.Maker, Noted: e.Noted})
 	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
 		v.dropOrder(c.booking)
 	}
 	if e.Known {
-		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
+		r.source, r.seq = v.names.sources.Intern(names.Source{Stream: c.Stream, Credentials: c.Given}), uint32(c.Seq)
 		v.dropNotice(c.booking, or(e.Owner, c.By))
 	}
 	v.rebook(c.booking, or(e.Booking, c.id), r, had, c.grants)
@@ -121,7 +122,7 @@ func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []grant) {
 }
 
 // setRow gives the record of k the labels, the status and the version of a row, and no open answer.
-func (r *record) setRow(labels owner, status schema.Status, k, version ids.Key) {
+func (r *record) setRow(labels names.Owner, status schema.Status, k, version ids.Key) {
 	r.owner, r.status, r.version, r.source, r.seq = labels, status, 0, 0, 0
 	if r.bits &^= cancelled; status.HasEnded() {
 		r.bits |= cancelled
@@ -141,8 +142,8 @@ func (v *view) Row(id string) (schema.Row, bool) {
 }
 
 func (v *view) rowOf(id string, k ids.Key, r record) schema.Row {
-	l := v.names.owners.unpack(r.owner)
-	row := schema.Row{ID: id, Labels: l.Labels, By: cmp.Or(l.maker, l.Owner), Noted: cmp.Or(l.noted, id), Status: r.status, Version: id, Slots: v.export(v.slotsOf(k, r)), Made: 0, Request: strings.Clone(v.rows.extra(requests, k))}
+	l := v.names.owners.Unpack(r.owner)
+	row := schema.Row{ID: id, Labels: l.Labels, By: cmp.Or(l.Maker, l.Owner), Noted: cmp.Or(l.Noted, id), Status: r.status, Version: id, Slots: v.export(v.slotsOf(k, r)), Made: 0, Request: strings.Clone(v.rows.extra(requests, k))}
 	if !r.is(tentative) && uint64(r.order) <= v.season.Commit {
 		row.Made = r.order
 	}

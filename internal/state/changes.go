@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -54,7 +55,7 @@ type ChangeList struct {
 // A finding is a change that has yet to be spelled out.
 type finding struct {
 	key       ids.Key
-	owner     owner
+	owner     names.Owner
 	tentative bool
 	past      bool
 	refill    *refill
@@ -62,7 +63,7 @@ type finding struct {
 
 // Changes implements Reader.
 func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (list ChangeList) {
-	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.name(c.owner) })
+	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.Name(c.owner) })
 	note := func(c finding, content uint64) {
 		if c.tentative {
 			content++
@@ -76,7 +77,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 		}
 		rank, past := uint64(span.Start), uint64(1)<<32
 		if f.ByPriority {
-			rank, past = rank|uint64(v.Incident(v.names.owners.labels(c.owner).Incident).Standing())<<32, past<<8
+			rank, past = rank|uint64(v.Incident(v.names.owners.Labels(c.owner).Incident).Standing())<<32, past<<8
 		}
 		if c.past = span.End <= now; c.past {
 			rank, list.Past = rank|past, list.Past+1
@@ -96,7 +97,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 			if !h.kind.IsChange() || !h.span.Overlaps(f.Window) {
 				continue
 			}
-			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
+			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.Name(h.owner)) != 0
 			if c := (finding{key: p.Key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
 				kind := v.listedKind(c, h.kind, h.cause())
 				note(c, xxhash.Sum64String(p.notices)+uint64(kind)<<1)
@@ -114,9 +115,9 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 		}
 	}
 	v.eachStranded(owners, f.Window, func(k ids.Key, r record, span schema.Window, slots []grant) {
-		name, changed := v.names.owners.name(r.owner), false
+		name, changed := v.names.owners.Name(r.owner), false
 		for h := range heads(v.rows.notices(k)) {
-			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
+			changed = changed || h.kind.IsChange() && v.names.owners.Name(h.owner) == name
 		}
 		if !changed && v.Base() != 0 && span.End <= v.Season().Before {
 			return // a result may have brought its row back, but not what its owner has acknowledged
@@ -155,7 +156,7 @@ func (v *view) cannotDescribe(c finding) bool {
 	r := v.rows.record(c.key)
 	lacks := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
 	if r.hasRow() {
-		lacks = c.tentative && v.names.owners.name(r.owner) != v.names.owners.name(c.owner) &&
+		lacks = c.tentative && v.names.owners.Name(r.owner) != v.names.owners.Name(c.owner) &&
 			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && endOfGrants(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
 	return lacks && v.Forgot(v.names.ids.ID(c.key)) != No
@@ -167,7 +168,7 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 	if v.Base() == 0 {
 		return false
 	}
-	l := v.names.owners.labels(c.owner)
+	l := v.names.owners.Labels(c.owner)
 	return (want.Owner == "" || want.Owner == l.Owner) && l.Crew == "" && l.Incident == "" && v.cannotDescribe(c)
 }
 
@@ -224,7 +225,7 @@ func (v *view) postingsIn(s selection) iter.Seq[posting] {
 		return v.postings
 	}
 	own, unlabelled := s[0].notices.clone(), new(sparseKeys)
-	if s[0].kind != byOwner && v.Base() != 0 { // see mayMatch
+	if s[0].kind != names.ByOwner && v.Base() != 0 { // see mayMatch
 		unlabelled = s[0].find("").notices.clone()
 	}
 	return func(yield func(posting) bool) {
@@ -239,7 +240,7 @@ func (v *view) postingsIn(s selection) iter.Seq[posting] {
 }
 
 func (v *view) spell(found finding) Change {
-	k, labels := found.key, v.names.owners.labels(found.owner)
+	k, labels := found.key, v.names.owners.Labels(found.owner)
 	n := v.notice(k, labels.Owner)
 	c := Change{
 		Booking: v.names.ids.ID(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
@@ -268,7 +269,7 @@ func (v *view) spell(found finding) Change {
 	}
 	switch kind := v.listedKind(found, c.Kind, c.Cause); {
 	case !c.Kind.IsChange():
-		c.Kind, c.Was, c.Cause, c.By = schema.OutOfService, slices.Clone(c.Now), schema.CauseOutOfService, v.names.owners.name(out.by)
+		c.Kind, c.Was, c.Cause, c.By = schema.OutOfService, slices.Clone(c.Now), schema.CauseOutOfService, v.names.owners.Name(out.by)
 	case kind == schema.Archived:
 		c.Kind, c.Cause, c.By = kind, schema.CauseArchived, ""
 	case kind == schema.Pending:
@@ -293,12 +294,12 @@ func (v *view) blame(found finding, c *Change) string {
 			}
 			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*schema.SlotsMax+1) {
 				if other.Booking != found.key && (found.refill == nil || other.Booking != found.refill.by) {
-					return v.names.owners.name(v.rows.record(other.Booking).owner)
+					return v.names.owners.Name(v.rows.record(other.Booking).owner)
 				}
 			}
 		case c.Cause == schema.CauseOutOfService:
 			if out := v.outageOf([]grant{{Window: s.Window, resource: n}}); out.hash != 0 {
-				return v.names.owners.name(out.by)
+				return v.names.owners.Name(out.by)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
-	"emberline/internal/state/intern"
+	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
 )
@@ -36,7 +36,6 @@ func LoadCheckpoint(in *io.LimitedReader, spilling spill.Policy) (*Tables, error
 	if transferTables(t, s); !t.Done() {
 		return nil, errCheckpoint
 	}
-	s.names.owners.foldNew()
 	s.ledger.beginSweep() // in case it was taken in a flood
 	return s, nil
 }
@@ -55,11 +54,11 @@ func transferTables(t *tape.Tape, s *Tables) {
 	transferSeason(t, s)
 	ids.Transfer(t, s.names.ids)
 	transferLedger(t, &s.ledger)
-	intern.Transfer(t, &s.names.owners.names)
+	names.TransferOwners(t, s.names.owners)
 	transferRevocations(t, &s.revoked)
 	transferPassed(t, s.passed)
 	t.Long(&s.head)
-	transferSources(t, s.names.sources)
+	names.TransferSources(t, s.names.sources)
 	transferByHash(t, s.clients)
 	transferByHash(t, s.turnedAway)
 	tape.List(t, &s.deferred, t.Bytes)

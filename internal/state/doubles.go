@@ -10,6 +10,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // The rules give a request a second unit where both were promised, or where they can't tell that two books mean the same.
@@ -58,7 +59,7 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 	for k := range keys.clone().all {
 		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).owner) {
 			v.spend(2 * workPerRow)
-			d.add(k, v.names.owners.labels(v.rows.holder(k).owner))
+			d.add(k, v.names.owners.Labels(v.rows.holder(k).owner))
 		}
 	}
 	return d
@@ -73,7 +74,7 @@ func (d *Doubles) isNumbered(k ids.Key) bool {
 
 func (d *Doubles) numberOf(k ids.Key) string { return schema.Undoubled(d.v.numberOf(k)) }
 
-func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.name(d.v.rows.holder(k).owner) }
+func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.Name(d.v.rows.holder(k).owner) }
 
 func (d *Doubles) add(k ids.Key, l schema.Labels) {
 	number := d.numberOf(k)
@@ -177,12 +178,12 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 
 func (d *Doubles) selects(f UnfilledFilter, k ids.Key) bool {
 	r := d.v.rows.holder(k)
-	l := d.v.names.owners.labels(r.owner)
-	has := func(kind labelKind) bool {
-		return labelsKey(f.Labels, kind) == "" || labelsKey(f.Labels, kind) == labelsKey(l, kind)
+	l := d.v.names.owners.Labels(r.owner)
+	has := func(kind names.LabelKind) bool {
+		return names.KeyOf(f.Labels, kind) == "" || names.KeyOf(f.Labels, kind) == names.KeyOf(l, kind)
 	}
 	ofKind := func(g grant) bool { return f.Kind == "" || d.v.fleet.members[g.resource].kindKey == fold.Key(f.Kind) }
-	return has(byOwner) && has(byCrew) && has(byIncident) && slices.ContainsFunc(d.v.slotsOf(k, r), ofKind)
+	return has(names.ByOwner) && has(names.ByCrew) && has(names.ByIncident) && slices.ContainsFunc(d.v.slotsOf(k, r), ofKind)
 }
 
 // overlapping returns the bookings that overlap another, among some stints by start, and when the first two do.

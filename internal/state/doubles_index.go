@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A numberIndex finds the few bookings that may be doubles, so that a list need not look at all that have a number. Like the rest
@@ -20,13 +21,13 @@ type numberIndex struct {
 // An ownedKey is a booking with an owner that it has had.
 type ownedKey struct {
 	ids.Key
-	owner
+	names.Owner
 }
 
 // unfiledMax bounds what the commits between two lists leave behind, at 8 MB.
 const unfiledMax = 1 << 20
 
-func (x *numberIndex) note(k ids.Key, o owner) {
+func (x *numberIndex) note(k ids.Key, o names.Owner) {
 	if x.dropped = x.dropped || len(x.unfiled) >= unfiledMax+len(x.first); !x.dropped {
 		x.unfiled = append(x.unfiled, ownedKey{k, o})
 	}
@@ -44,7 +45,7 @@ func (x *numberIndex) addRows(t *Tables) {
 
 // numberIndex returns that part of the index, with all of the view's bookings filed.
 func (v *view) numberIndex() *numberIndex {
-	index := &v.names.owners.index
+	index := &v.names.index
 	if index.numbers == nil || index.numbers.dropped {
 		index.numbers = &numberIndex{first: map[uint32]ids.Key{}}
 	}
@@ -57,7 +58,7 @@ func (v *view) numberIndex() *numberIndex {
 	// Other readers may take some meanwhile. They move only the last, which this one has passed.
 	for i := len(x.unfiled) - 1; i >= 0; i = min(i, len(x.unfiled)) - 1 {
 		if noted := x.unfiled[i]; committed.rows.record(noted.Key).isBooking() { // or else these tables are older than its commit
-			x.file(committed, noted.Key, noted.owner)
+			x.file(committed, noted.Key, noted.Owner)
 			x.unfiled[i] = x.unfiled[len(x.unfiled)-1]
 			x.unfiled = x.unfiled[:len(x.unfiled)-1]
 		}
@@ -72,10 +73,10 @@ func (v *view) numberIndex() *numberIndex {
 	return x
 }
 
-func (x *numberIndex) file(v *view, k ids.Key, o owner) {
+func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {
 	given := v.numberOf(k)
 	number := schema.Undoubled(given)
-	hash := uint32(ownedNumber(v.names.owners.name(o), number))
+	hash := uint32(ownedNumber(v.names.owners.Name(o), number))
 	first, known := x.first[hash]
 	if v.rows.extra(requests, k) == "" { // its id matters only as another's number
 		if known {

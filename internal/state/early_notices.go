@@ -35,8 +35,8 @@ func (o *Overlay) partyOf(k ids.Key, name string) party {
 func (o *Overlay) addParties(c *change, k ids.Key, row *schema.Effect) []party {
 	from, owner := len(o.parties), cmp.Or(row.Owner, c.By)
 	o.parties = append(o.parties, o.partyOf(k, owner))
-	if r := o.record(k); r.hasRow() && o.names.owners.name(r.owner) != owner {
-		o.parties = append(o.parties, o.partyOf(k, o.names.owners.name(r.owner)))
+	if r := o.record(k); r.hasRow() && o.names.owners.Name(r.owner) != owner {
+		o.parties = append(o.parties, o.partyOf(k, o.names.owners.Name(r.owner)))
 	}
 	for i := from; i < len(o.parties); i++ {
 		o.parties[i].row = row

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/names"
 )
 
 // Readers take what was done under an id for final once that id has a commit. But the result that brings the commit may be
@@ -14,7 +15,7 @@ import (
 type deed struct{ copy, subject uint32 }
 
 // tookEffect reports whether the record is that of a tentative write which was not rejected, and is no book.
-func (r record) tookEffect() bool { return r.is(tentative) && !r.hasRow() && r.owner == anybody }
+func (r record) tookEffect() bool { return r.is(tentative) && !r.hasRow() && r.owner == names.Anybody }
 
 // takesBack reports whether a result states what a tentative write under its id may have changed, given that one's record.
 func (o *Overlay) takesBack(c *change, own record) bool {

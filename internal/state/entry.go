@@ -9,6 +9,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // An entry is all that the ledger has of one key: its record, and the parts that only some keys have.
@@ -61,11 +62,11 @@ const (
 func readAnnexHead(annex []byte, r *record) (parts uint32, at int) {
 	head := (*[annexHeadBytes]byte)(annex)
 	parts, at = little.Uint32(head[12:]), annexHeadBytes
-	r.order, r.version, r.seq, r.source = little.Uint32(head[:]), little.Uint32(head[4:]), little.Uint32(head[8:]), sourceNumber(parts>>partKinds)
+	r.order, r.version, r.seq, r.source = little.Uint32(head[:]), little.Uint32(head[4:]), little.Uint32(head[8:]), names.SourceNumber(parts>>partKinds)
 	if r.status == oversized {
 		s := annex[at:]
-		r.start, r.bits, r.owner = schema.Minute(little.Uint32(s)), little.Uint32(s[4:]), owner(little.Uint32(s[8:]))
-		r.source, r.status, at = sourceNumber(little.Uint32(s[12:])), schema.Status(s[16]), at+oversizedBytes
+		r.start, r.bits, r.owner = schema.Minute(little.Uint32(s)), little.Uint32(s[4:]), names.Owner(little.Uint32(s[8:]))
+		r.source, r.status, at = names.SourceNumber(little.Uint32(s[12:])), schema.Status(s[16]), at+oversizedBytes
 	}
 	return parts % (1 << partKinds), at
 }

@@ -248,7 +248,7 @@ func (v *view) putResourceAt(n resourceNumber, has bool, r *schema.Resource, id,
 	}
 	m := newMember(r, old, v.names.tagLists)
 	if !m.InService && m.outage.hash == 0 {
-		m.outage = outage{hash: schema.NameHash(id), by: v.names.owners.intern(by)}
+		m.outage = outage{hash: schema.NameHash(id), by: v.names.owners.Intern(by)}
 	}
 	if _, overlaid := v.rows.(*Overlay); overlaid {
 		m.putBy = strings.Clone(id) // or it would keep the whole message that brought the write

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/names"
 )
 
 // In a mass return every other commit has a notice, and nearly always that is its author's, of the booking whose row it has just
@@ -111,7 +112,7 @@ func skimSlots(in *schema.RowReader, others []schema.Slot) (span schema.Window, 
 }
 
 // readSource reads the stream and the credentials of an answer.
-func (f *follower) readSource(in *schema.RowReader) sourceNumber {
+func (f *follower) readSource(in *schema.RowReader) names.SourceNumber {
 	from := in.Offset()
 	stream := in.Uint64()
 	whole := *in
@@ -126,6 +127,6 @@ func (f *follower) readSource(in *schema.RowReader) sourceNumber {
 		return 0
 	}
 	m.spelledSources.Intern(text)
-	m.sourcesSpelled = append(m.sourcesSpelled, f.names.sources.intern(source{stream, given}))
+	m.sourcesSpelled = append(m.sourcesSpelled, f.names.sources.Intern(names.Source{Stream: stream, Credentials: given}))
 	return m.sourcesSpelled[len(m.sourcesSpelled)-1]
 }

@@ -52,7 +52,7 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r),
 				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(requests, s.keyOf(string(schema.AppendRequestName(nil, "", row.Request)))))
 			for h := range heads(s.notices(k)) {
-				all = append(all, h.kind, h.span, s.names.owners.labels(h.owner))
+				all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 			}
 		}
 		return append(all, fmt.Sprint(err), s.Sum(), s.Resources("", 9))

@@ -5,6 +5,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
@@ -19,8 +20,8 @@ type usualCommit struct {
 	commit          uint64
 	by, id, booking string // the last is empty for a book
 	grants          []grant
-	labels          owner
-	source          sourceNumber
+	labels          names.Owner
+	source          names.SourceNumber
 	attributes      string
 	tail            schema.Effect // the row from its note on
 
@@ -119,8 +120,8 @@ func (f *follower) loadUsual(k ids.Key, e *entry) bool {
 	} else if notices := e.parts[noticeList]; notices != "" {
 		all := schema.ReadRow(notices)
 		first := schema.ReadRow(all.Text())
-		o := owner(first.Uint64())
-		return all.Done() && (o == f.usual.labels || f.names.owners.name(o) == f.usual.by)
+		o := names.Owner(first.Uint64())
+		return all.Done() && (o == f.usual.labels || f.names.owners.Name(o) == f.usual.by)
 	}
 	return true
 }
@@ -185,7 +186,7 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	if u.commit, u.by, u.grants, u.source = commit, f.by(s), f.grantsOf(s), f.source(s); u.tail.Maker == "" && u.tail.Noted == "" {
 		u.labels = f.ownerOf(s)
 	} else {
-		u.labels = f.names.owners.label(labelRow{f.labelsOf(s), u.tail.Maker, u.tail.Noted})
+		u.labels = f.names.owners.Label(names.Labels{Labels: f.labelsOf(s), Maker: u.tail.Maker, Noted: u.tail.Noted})
 	}
 	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.Has(numbered.FormOrder), false, s.Parts, n.LinesOf(s.Commit), u.notice.row[:0]
 	if s.Has(numbered.FormRest) || s.Effects != s.NumberedEffects() {

@@ -143,7 +143,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 		all = append(all, id, row, s.Standing(id), s.TakenBy(id), s.reach(k, r), s.LostPart(id), s.History(id), rival,
 			q.Labels, q.Want, append([]schema.KeptWord(nil), q.Words...), s.Notice(id, "ana"), s.Notice(id, "bo"))
 		for h := range heads(s.notices(k)) {
-			all = append(all, h.kind, h.span, s.names.owners.labels(h.owner))
+			all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 		}
 		for _, target := range []schema.Target{{Table: schema.BookingTable, ID: id}, {Table: schema.ResourceTable, ID: "A"}} {
 			if settled {

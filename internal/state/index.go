@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A listIndex tells a list where to look. It says which keys have ever had a booking or a notice with some label,
@@ -18,35 +19,15 @@ import (
 // Each part is built when a list first needs it, and kept up from then on. A replica that is asked for no list
 // pays nothing. journal/lists.md has the figures.
 type listIndex struct {
-	labels  [labelKinds]*labelIndex
+	labels  [names.LabelKinds]*labelIndex
 	lengths *slotLengths
 	numbers *numberIndex
 }
 
-// A labelKind is one of the fields of Labels.
-type labelKind uint8
-
-const (
-	byOwner labelKind = iota
-	byCrew
-	byIncident
-	labelKinds
-)
-
-func labelsKey(l schema.Labels, kind labelKind) string {
-	switch kind {
-	case byCrew:
-		return labelKey(l.Crew)
-	case byIncident:
-		return labelKey(l.Incident)
-	}
-	return l.Owner
-}
-
 // A labelIndex has a group for each value of one kind of label.
 type labelIndex struct {
-	kind    labelKind
-	owners  *ownerTable
+	kind    names.LabelKind
+	owners  *names.Owners
 	byKey   map[string]*group
 	byOwner []*group
 }
@@ -57,9 +38,9 @@ type group struct {
 	bookings, notices sparseKeys
 }
 
-func (x *labelIndex) groupOf(o owner) *group {
+func (x *labelIndex) groupOf(o names.Owner) *group {
 	for int(o) >= len(x.byOwner) {
-		label := x.owners.key(owner(len(x.byOwner)), x.kind)
+		label := x.owners.Key(names.Owner(len(x.byOwner)), x.kind)
 		if x.byKey[label] == nil {
 			x.byKey[strings.Clone(label)] = &group{number: len(x.byKey)}
 		}
@@ -70,7 +51,7 @@ func (x *labelIndex) groupOf(o owner) *group {
 
 // groups returns how many there are for all the owners so far.
 func (x *labelIndex) groups() int {
-	x.groupOf(owner(x.owners.names.Len()))
+	x.groupOf(names.Owner(x.owners.Len()))
 	return len(x.byKey)
 }
 
@@ -134,7 +115,7 @@ func (l *slotLengths) note(n resourceNumber, w schema.Window) {
 
 func (l *slotLengths) mayReach(s slotRef, m schema.Minute) bool { return s.start+(*l)[s.resource] > m }
 
-func (x *listIndex) noteBooking(k ids.Key, o owner, slots []grant) {
+func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []grant) {
 	if len(slots) == 0 {
 		return
 	}
@@ -167,8 +148,8 @@ func (x *labelIndex) noteNotices(k ids.Key, notices string) {
 }
 
 // labelIndex returns a part of the index that has all of the view's rows.
-func (v *view) labelIndex(kind labelKind) *labelIndex {
-	x := &v.names.owners.index.labels[kind]
+func (v *view) labelIndex(kind names.LabelKind) *labelIndex {
+	x := &v.names.index.labels[kind]
 	if *x == nil {
 		*x = &labelIndex{kind: kind, owners: v.names.owners, byKey: map[string]*group{}}
 	}
@@ -178,7 +159,7 @@ func (v *view) labelIndex(kind labelKind) *labelIndex {
 
 // slotLengths likewise returns that part.
 func (v *view) slotLengths() *slotLengths {
-	index := &v.names.owners.index
+	index := &v.names.index
 	if index.lengths == nil {
 		index.lengths = new(slotLengths)
 	}
@@ -188,7 +169,7 @@ func (v *view) slotLengths() *slotLengths {
 
 // completeIndex adds the rows that the view had before some part of the index was begun.
 func (v *view) completeIndex() {
-	whole := v.names.owners.index
+	whole := v.names.index
 	if v.indexed == whole {
 		return
 	}
@@ -219,7 +200,7 @@ func (v *view) completeIndex() {
 
 // noteIndexed records that some parts of the index have all the rows of the tables.
 func (t *Tables) noteIndexed(parts listIndex) {
-	if x := parts.labels[byOwner]; x != nil && t.indexed.labels[byOwner] == nil { // any owner's rows may differ from those of an older fork
+	if x := parts.labels[names.ByOwner]; x != nil && t.indexed.labels[names.ByOwner] == nil { // any owner's rows may differ from those of an older fork
 		t.changedAt = slices.Repeat([]uint64{t.head}, x.groups())
 	}
 	for kind, x := range parts.labels {
@@ -267,8 +248,8 @@ type selected struct {
 }
 
 func (v *view) selection(want schema.Labels) (s selection) {
-	for kind := range labelKinds {
-		if label := labelsKey(want, kind); label != "" {
+	for kind := range names.LabelKinds {
+		if label := names.KeyOf(want, kind); label != "" {
 			x := v.labelIndex(kind)
 			s = append(s, selected{x, x.find(label)})
 		}
@@ -277,7 +258,7 @@ func (v *view) selection(want schema.Labels) (s selection) {
 	return s
 }
 
-func (s selection) has(o owner) bool {
+func (s selection) has(o names.Owner) bool {
 	return !slices.ContainsFunc(s, func(x selected) bool { return x.groupOf(o) != x.group })
 }
 

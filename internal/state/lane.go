@@ -30,7 +30,7 @@ type Guess struct {
 }
 
 // mayChange comes before a read changes the tables or their names.
-func (n *names) mayChange() {
+func (n *nameTables) mayChange() {
 	if n.shared {
 		panic(intern.ErrShared)
 	}

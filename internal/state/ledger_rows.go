@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // The rows of a page lie in one block of the arena, after a head. From its lowest bit on, a row has
@@ -107,7 +108,7 @@ func toBase(v, base uint32) uint64 { return (uint64(v-base-1) + 1) & uint64(-int
 func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
 	first := little.Uint64(row[:])
 	r.bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
-	r.owner, r.status = owner(field(first, ownerShift, ownerBits)), schema.Status(field(first, rowFlagBits, statusBits))
+	r.owner, r.status = names.Owner(field(first, ownerShift, ownerBits)), schema.Status(field(first, rowFlagBits, statusBits))
 	r.start = schema.Minute(fromBase(field(first, startShift, startBits), c.start))
 }
 
@@ -128,11 +129,11 @@ func (l *ledger) read(k ids.Key, r *record) (annex address, parts uint32, at int
 	}
 	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / ids.PageSize)) {
 		fourth := little.Uint32(fourthWord(row))
-		r.source, r.order = sourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
+		r.source, r.order = names.SourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
 		r.seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
 	}
 	if r.seq != 0 {
-		r.source, r.seq = r.source^sourceNumber(little.Uint32(head[:])), r.seq+little.Uint32(head[4:])
+		r.source, r.seq = r.source^names.SourceNumber(little.Uint32(head[:])), r.seq+little.Uint32(head[4:])
 	}
 	r.order = fromBase(r.order, c.order)
 	return annex, 0, at

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 )
 
@@ -68,9 +69,9 @@ func (s *spilled) readAfter(in *schema.RowReader) {
 	s.index += ids.Key(in.Uint32())
 	s.order += uint32(in.Int32())
 	s.start = schema.Minute(in.Uint32())
-	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), schema.Status(in.Byte())
+	s.bits, s.owner, s.version, s.status = in.Uint32(), names.Owner(in.Uint32()), in.Uint32(), schema.Status(in.Byte())
 	if s.source, s.seq = 0, 0; s.hasRow() {
-		s.source, s.seq = sourceNumber(in.Uint32()), in.Uint32()
+		s.source, s.seq = names.SourceNumber(in.Uint32()), in.Uint32()
 	}
 	if s.orders, s.needs = "", ""; s.status == schema.StatusCancelled {
 		s.orders, s.needs = in.Text(), in.Text()

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
 )
@@ -39,7 +40,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		expect.Equal(t, "entry", stored{e.record, e.parts}, now.want[k])
 		want, near := now.want[k], [...]uint32{0, 1 << 20, 1 << 31, 1<<32 - 9}[k/chunkSize%4]
 		flags := expect.OneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
-		want.record = record{near + value(), value()<<flagBits | flags, owner(value()), standing{value(), schema.Minute(near + value()), schema.Status(value()), answered{sourceNumber(value()), value()}}}
+		want.record = record{near + value(), value()<<flagBits | flags, names.Owner(value()), standing{value(), schema.Minute(near + value()), schema.Status(value()), answered{names.SourceNumber(value()), value()}}}
 		if !want.hasRow() { // only a booking has an answer
 			want.source, want.seq = 0, 0
 		}

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/names"
 )
 
 // meanings says what the terms of one edition of a dictionary stand for in some tables. Each is looked up
@@ -18,13 +19,13 @@ type meanings struct {
 
 	resources []resourceMeaning
 	clients   []clientMeaning
-	sources   []sourceNumber // by stream, without credentials
-	passed    []uint64       // by stream; see follower.stirred
+	sources   []names.SourceNumber // by stream, without credentials
+	passed    []uint64             // by stream; see follower.stirred
 	combined  combinations
 
 	// These are the sources of earlier answers, by their bytes in a notice.
 	spelledSources intern.Table[uint32]
-	sourcesSpelled []sourceNumber
+	sourcesSpelled []names.SourceNumber
 }
 
 type resourceMeaning struct {
@@ -109,11 +110,11 @@ func (f *follower) findResource(n numbered.Term) (resourceNumber, bool) {
 	return number, ok
 }
 
-func (f *follower) ownerOf(s *followStep) owner {
+func (f *follower) ownerOf(s *followStep) names.Owner {
 	terms := ownerCombination(s.Commit)
-	o := owner(f.meanings.combined.find(terms))
+	o := names.Owner(f.meanings.combined.find(terms))
 	if o == 0 {
-		o = f.names.owners.label(labelRow{Labels: f.labelsOf(s)})
+		o = f.names.owners.Label(names.Labels{Labels: f.labelsOf(s)})
 		f.meanings.combined.add(terms, uint32(o))
 	}
 	return o
@@ -123,19 +124,19 @@ func (f *follower) labelsOf(s *followStep) schema.Labels {
 	return schema.Labels{Owner: f.by(s), Crew: f.from.Dictionary().Text(numbered.CrewTerm, s.Crew), Incident: f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident)}
 }
 
-func (f *follower) source(s *followStep) sourceNumber {
+func (f *follower) source(s *followStep) names.SourceNumber {
 	g := f.from.Dictionary()
 	if s.Flags&schema.ResultGiven == 0 {
 		n := &f.meanings.sources[s.Stream]
 		if *n == 0 {
-			*n = f.names.sources.intern(source{stream: g.Stream(s.Stream)})
+			*n = f.names.sources.Intern(names.Source{Stream: g.Stream(s.Stream)})
 		}
 		return *n
 	}
 	terms := sourceCombination(s.Commit)
-	n := sourceNumber(f.meanings.combined.find(terms))
+	n := names.SourceNumber(f.meanings.combined.find(terms))
 	if n == 0 {
-		n = f.names.sources.intern(source{g.Stream(s.Stream), new(schema.ReadRow(g.Text(numbered.GivenTerm, s.Given))).Credentials()})
+		n = f.names.sources.Intern(names.Source{Stream: g.Stream(s.Stream), Credentials: new(schema.ReadRow(g.Text(numbered.GivenTerm, s.Given))).Credentials()})
 		f.meanings.combined.add(terms, uint32(n))
 	}
 	return n

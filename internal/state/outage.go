@@ -7,13 +7,14 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // An outage stands for the writes that have put some slots out of service. The hash is of
 // their ids, so a resource that comes back and goes out again is news again.
 type outage struct {
-	hash      uint32 // zero if there are none
-	by        owner  // the author of one of them
+	hash      uint32      // zero if there are none
+	by        names.Owner // the author of one of them
 	tentative bool
 }
 
@@ -36,7 +37,7 @@ func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
 		}
 		for _, w := range m.windows {
 			if w.Overlaps(g.Window) {
-				f(outage{schema.NameHash(w.ID), v.names.owners.intern(w.By), w.Tentative}, w)
+				f(outage{schema.NameHash(w.ID), v.names.owners.Intern(w.By), w.Tentative}, w)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A thief can replace an owner's answers, and so hide that it counts on slots which its booking no longer has. Only
@@ -71,7 +72,7 @@ func (t *Tables) mayHideOpenTime(k ids.Key, r record) bool {
 			return true
 		}
 	}
-	return t.names.sources.list[r.source].Credentials != schema.Credentials{}
+	return t.names.sources.At(r.source).Credentials != schema.Credentials{}
 }
 
 // noticeReach is lasts without the answers that last for ever. Those stand for replaced ones, which have been noted.
@@ -95,26 +96,26 @@ func endOfGrants(grants []grant) (end schema.Minute) {
 // doubtRevoked lists every booking with an open answer that has replaced another, and was given to
 // what is now revoked. It may have been given to a thief, and the owner may still go by the answer before.
 func (t *Tables) doubtRevoked(rev *schema.Revocation) {
-	if !slices.ContainsFunc(t.names.sources.list, func(s source) bool { return rev.BarsGiven(s.Credentials, rev.Name) != schema.CauseNone }) {
+	if !slices.ContainsFunc(t.names.sources.All(), func(s names.Source) bool { return rev.BarsGiven(s.Credentials, rev.Name) != schema.CauseNone }) {
 		return
 	}
 	var suspects []finding
 	var n schema.Notice
 	for p := range t.postings {
 		for h := range heads(p.notices) {
-			in, name := schema.ReadRow(h.rest), t.names.owners.name(h.owner)
+			in, name := schema.ReadRow(h.rest), t.names.owners.Name(h.owner)
 			if in.NoticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a schema.Answer) bool { return rev.BarsGiven(a.To, name) != schema.CauseNone }) {
 				suspects = append(suspects, finding{key: p.Key, owner: h.owner})
 			}
 		}
 	}
 	for k, r := range t.ledger.all() {
-		if r.source != 0 && rev.BarsGiven(t.names.sources.list[r.source].Credentials, t.names.owners.name(r.owner)) != schema.CauseNone {
+		if r.source != 0 && rev.BarsGiven(t.names.sources.At(r.source).Credentials, t.names.owners.Name(r.owner)) != schema.CauseNone {
 			suspects = append(suspects, finding{key: k, owner: r.owner})
 		}
 	}
 	for _, s := range suspects {
-		t.doubtAnswers(rev, s.key, t.names.owners.name(s.owner))
+		t.doubtAnswers(rev, s.key, t.names.owners.Name(s.owner))
 	}
 }
 

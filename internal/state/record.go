@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A record is all that the state knows of one id.
@@ -10,7 +11,7 @@ import (
 type record struct {
 	order uint32 // the write's commit number, or its depth while tentative
 	bits  uint32 // the resource and the choice of an active booking's first slot, then the flags
-	owner owner
+	owner names.Owner
 	standing
 }
 
@@ -23,7 +24,7 @@ type standing struct {
 
 // answered names the owner's one open answer, which says what the booking holds. It counts only if the owner has no notice.
 type answered struct {
-	source sourceNumber
+	source names.SourceNumber
 	seq    uint32
 }
 

@@ -35,11 +35,11 @@ func (j *joiner) holdsBack(c listed) bool {
 	if c.kind != schema.Lost && c.kind != schema.Diverted && c.kind != schema.Moved && c.kind != schema.Amended && c.kind != schema.Gained {
 		return false
 	}
-	owner, r := v.names.owners.name(c.owner), v.rows.record(c.key)
-	if v.spend(workPerJoin); !r.hasRow() || v.names.owners.name(r.owner) != owner {
+	owner, r := v.names.owners.Name(c.owner), v.rows.record(c.key)
+	if v.spend(workPerJoin); !r.hasRow() || v.names.owners.Name(r.owner) != owner {
 		return false
 	}
-	request := schema.Row{Labels: v.names.owners.labels(r.owner)}
+	request := schema.Row{Labels: v.names.owners.Labels(r.owner)}
 	switch {
 	case c.kind == schema.Gained && v.rows.extra(requests, c.key) != "":
 		j.gains[c.key] = c
@@ -53,7 +53,7 @@ func (j *joiner) holdsBack(c listed) bool {
 		return false
 	}
 	filler, fills := v.rival(&request, true)
-	if fills = fills && v.names.owners.name(v.rows.record(filler).owner) == owner; fills {
+	if fills = fills && v.names.owners.Name(v.rows.record(filler).owner) == owner; fills {
 		j.losses[filler] = append(j.losses[filler], c)
 	}
 	v.spend(workPerJoin)
@@ -90,7 +90,7 @@ func (j *joiner) release(yield func(listed) bool) {
 
 // lossOrder puts last a book that came too late for its request, since that says least about what was lost.
 func (v *view) lossOrder(c listed) int {
-	if v.notice(c.key, v.names.owners.name(c.owner)).Cause == schema.CauseFilled {
+	if v.notice(c.key, v.names.owners.Name(c.owner)).Cause == schema.CauseFilled {
 		return 1
 	}
 	return 0

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/names"
 	"emberline/internal/state/tape"
 )
 
@@ -109,7 +110,7 @@ func findEntry[T registerRow](list []T, key string) (at int, row T) {
 }
 
 // IncidentKey returns what two labels have in common if they name one incident.
-func IncidentKey(name string) string { return labelKey(name) }
+func IncidentKey(name string) string { return names.LabelKey(name) }
 
 // Incident implements Reader.
 func (v *view) Incident(name string) *Incident {

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // rowPrefix starts the name of the key that a request's row may have to itself. No id has a slash.
@@ -28,9 +29,9 @@ func (v *view) homeOf(number string, l schema.Labels) ids.Key {
 		return ids.None
 	}
 	if stored := v.rows.extra(needs, k); stored != "" {
-		r.owner = owner(new(schema.ReadRow(stored)).Uint32())
+		r.owner = names.Owner(new(schema.ReadRow(stored)).Uint32())
 	}
-	if !v.names.owners.labels(r.owner).SameRequester(l) {
+	if !v.names.owners.Labels(r.owner).SameRequester(l) {
 		return ids.None
 	}
 	return k
@@ -57,7 +58,7 @@ func (v *view) Request(number string, l schema.Labels) schema.RequestRow {
 func (v *view) readRequest(home ids.Key, q *schema.RequestRow) {
 	if stored := v.rows.extra(needs, home); stored != "" {
 		in := schema.ReadRow(strings.Clone(stored))
-		q.Labels, q.Setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
+		q.Labels, q.Setter = v.names.owners.Labels(names.Owner(in.Uint32())), in.Text()
 		booking := in.Uint32()
 		if strings.HasPrefix(in.Rest(), packedWord) {
 			v.readFirstWant(&in, q)
@@ -90,7 +91,7 @@ func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 	if k == ids.None {
 		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
 	}
-	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
+	labels, booking := v.names.owners.Label(names.Labels{Labels: q.Labels}), uint64(0)
 	if q.Booking != "" {
 		booking = uint64(v.names.ids.Intern(q.Booking)) + 1
 	}
@@ -102,7 +103,7 @@ func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 		for _, other := range q.Others {
 			v.listWant(other.Booking, labels, &other)
 		}
-		if r := v.rows.record(ids.Key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
+		if r := v.rows.record(ids.Key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.Labels(r.owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, schema.Labels{})), &schema.RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
@@ -116,7 +117,7 @@ func (v *view) catchUpMove(c *change, q *schema.RequestRow) {
 	if !r.hasRow() {
 		return
 	}
-	for _, at := range []*schema.Labels{v.Request(q.Booking, schema.Labels{}).MovedTo, new(v.names.owners.labels(r.owner))} {
+	for _, at := range []*schema.Labels{v.Request(q.Booking, schema.Labels{}).MovedTo, new(v.names.owners.Labels(r.owner))} {
 		if at == nil || at.Owner != q.Owner || at.SameRequester(q.Labels) {
 			continue
 		} else if was := v.Request(q.Number, *at); was.Booking == q.Booking && was.IsOpen(0) {
@@ -134,7 +135,7 @@ func (v *view) hearWant(c *change, booking string, w *schema.Want, word schema.W
 	}
 	located := *w
 	v.locate(&located, c.Attributes)
-	about := schema.Row{ID: booking, Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
+	about := schema.Row{ID: booking, Labels: v.names.owners.Labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
 	was := schema.RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
 	home := v.homeOf(was.Number, was.Labels)
 	v.readRequest(home, &was)
@@ -159,7 +160,7 @@ func (v *view) locate(w *schema.Want, attributes string) {
 
 // appendFirstWant appends what hearWant would store for a request that has no row yet, and the id of its booking for a number. Most cancels
 // have such a one, and it is seldom read. So the row has any word as a packed edit, and not as an entry for each line.
-func appendFirstWant(b []byte, booking ids.Key, labels owner, word []byte, w *schema.Want) []byte {
+func appendFirstWant(b []byte, booking ids.Key, labels names.Owner, word []byte, w *schema.Want) []byte {
 	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
 	if b = schema.AppendUint32(append(schema.AppendUint32(b, uint32(labels)), noSetter), uint32(booking)+1); len(word) > 0 {
 		b = append(append(b, packedWord...), word...)

@@ -66,7 +66,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 			r.freed = append(r.freed, grant{Window: c.Window, resource: resourceNumber(c.number)})
 		}
 	}
-	t.indexed, t.names.owners.index = listIndex{}, listIndex{} // or else overlays would add to it
+	t.indexed, t.names.index = listIndex{}, listIndex{} // or else overlays would add to it
 	t.fleet.followMoves()
 	t.editIndex(len(t.edits.Places()))
 	r.writes, r.moves, r.moving = r.writes[:0], r.moves[:0], [movingWords]uint64{}
@@ -90,12 +90,12 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 }
 
 // share says whether lanes are at work. Meanwhile nobody may add a name.
-func (n *names) share(shared bool) {
+func (n *nameTables) share(shared bool) {
 	n.hasLanes = true
 	n.shared = shared
 	n.ids.SetShared(shared)
-	n.owners.names.SetShared(shared)
-	n.sources.numbers.SetShared(shared)
+	n.owners.SetShared(shared)
+	n.sources.SetShared(shared)
 }
 
 // Close takes the guessed results in order, while lanes may still be at work on the later ones. They must have

@@ -40,7 +40,7 @@ func (t *Tables) Snapshot() Reader { return t.snapshot() }
 
 func (t *Tables) snapshot() *Tables {
 	s := t.Fork()
-	s.source = snapshotSource{t, t.names.owners.index}
+	s.source = snapshotSource{t, t.names.index}
 	return s
 }
 

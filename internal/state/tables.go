@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 )
 
@@ -47,7 +48,7 @@ type gap struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &nameTables{owners: new(names.Owners), tagLists: newTagListTable(), sources: names.NewSources()}, fleet: newFleet()}
 	t.SetSpilling(spill.Policy{})
 	return t
 }
@@ -86,8 +87,8 @@ func (t *Tables) Fork() *Tables {
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
-	fork.names = &names{
-		ids: t.names.ids.Clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+	fork.names = &nameTables{
+		ids: t.names.ids.Clone(), owners: t.names.owners.Clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.Clone(), numbered: t.names.numbered,
 		lines: lineSets{lines: slices.Clip(t.names.lines.lines)},
 	}
 	return fork

@@ -39,7 +39,7 @@ func (v *view) putTelling(c *change, e *schema.Effect) {
 // telling returns the one that covers a change as it stands, or nil.
 func (v *view) telling(c finding) *schema.Telling {
 	for owner, row := range v.tellingsOf(c.key) {
-		name := v.names.owners.name(c.owner)
+		name := v.names.owners.Name(c.owner)
 		if owner != schema.NameHash(name) {
 			continue
 		}
@@ -70,11 +70,11 @@ func (v *view) covers(t *schema.Telling, k ids.Key, name string) bool {
 // Addressee implements Reader.
 func (v *view) Addressee(booking string, hash uint32) string {
 	k, r := v.find(booking)
-	if r.hasRow() && schema.NameHash(v.names.owners.name(r.owner)) == hash {
-		return v.names.owners.name(r.owner)
+	if r.hasRow() && schema.NameHash(v.names.owners.Name(r.owner)) == hash {
+		return v.names.owners.Name(r.owner)
 	}
 	for h := range heads(v.rows.notices(k)) {
-		if name := v.names.owners.name(h.owner); schema.NameHash(name) == hash {
+		if name := v.names.owners.Name(h.owner); schema.NameHash(name) == hash {
 			return name
 		}
 	}

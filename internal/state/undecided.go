@@ -64,7 +64,7 @@ func (v *view) listedKind(c finding, kind schema.ChangeKind, cause schema.Cause)
 	} else if !c.tentative {
 		return kind
 	}
-	status, now := v.standingFor(c.key, v.names.owners.name(c.owner))
+	status, now := v.standingFor(c.key, v.names.owners.Name(c.owner))
 	lacks, mayStand := v.undecided[c.key], status == schema.StatusActive || !v.rows.record(c.key).hasRow()
 	// The row and the notice may be of different steps.
 	belied, unfounded := kind.HoldsNothing() && status == schema.StatusActive && len(now) > 0, !kind.HoldsNothing() && len(now) == 0

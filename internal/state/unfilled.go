@@ -10,6 +10,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // An Unfilled is a request that no active booking fills. If several owners need a unit under one number,
@@ -46,7 +47,7 @@ type unfilledSearch struct {
 type openRow struct {
 	schema.RequestRow
 	book   ids.Key
-	labels owner
+	labels names.Owner
 }
 
 // workPerWant is what it takes to read a request's row.
@@ -60,7 +61,7 @@ func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after Cursor, limit
 	for w := range s.byPriority(after) {
 		first, known := described[w.item.request]
 		if !known {
-			s.spend(1 + fold.Work(s.names.owners.labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book)))
+			s.spend(1 + fold.Work(s.names.owners.Labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book)))
 			if s.isFilled(w.item) {
 				continue
 			}
@@ -98,7 +99,7 @@ func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]]
 	if used[PriorityMax] = true; !slices.Contains(used[:PriorityMax], true) && began%PriorityMax == 0 {
 		return s.inOrder(after)
 	}
-	standings := map[owner]uint8{}
+	standings := map[names.Owner]uint8{}
 	return func(yield func(ranked[*wantSummary]) bool) {
 		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
 			for standing := began; standing <= PriorityMax; standing, after = standing+1, (Cursor{}) {
@@ -111,7 +112,7 @@ func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]]
 					}
 					has, known := standings[w.item.owner]
 					if !known {
-						has = s.view.Incident(s.names.owners.labels(w.item.owner).Incident).Standing()
+						has = s.view.Incident(s.names.owners.Labels(w.item.owner).Incident).Standing()
 						standings[w.item.owner] = has
 					}
 					if w.Rank |= uint64(standing+1) % (PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
@@ -146,7 +147,7 @@ func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 }
 
 func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSearch {
-	f.Crew, f.Incident = labelKey(f.Crew), labelKey(f.Incident)
+	f.Crew, f.Incident = names.LabelKey(f.Crew), names.LabelKey(f.Incident)
 	f.Kind, now = fold.Key(f.Kind), max(now, v.season.Before)
 	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}}
 	var overlaid []looseWant
@@ -160,7 +161,7 @@ func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSear
 		s.kinds = s.index.kindSet(f.Kind)
 	}
 	if f.Labels != (schema.Labels{}) {
-		s.owners = make([]int8, v.names.owners.names.Len()+1)
+		s.owners = make([]int8, v.names.owners.Len()+1)
 	}
 	for row := range wantRows(strings.Clone(s.tables.wants.Latest())) {
 		s.addLoose(&looseWant{wantRow: row})
@@ -172,7 +173,7 @@ func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSear
 }
 
 func (s *unfilledSearch) addLoose(w *looseWant) {
-	if s.Owner != "" && s.names.owners.name(w.wantRow.owner) != s.Owner {
+	if s.Owner != "" && s.names.owners.Name(w.wantRow.owner) != s.Owner {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
 	if request := w.request; w.kinds == 0 {
@@ -202,7 +203,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 	} else if few {
 		ranked, first = nil, end
 		for o, i := range x.byOwner {
-			for ; i > 0 && s.selects(owner(o)); i = x.wants[i-1].ownersLast {
+			for ; i > 0 && s.selects(names.Owner(o)); i = x.wants[i-1].ownersLast {
 				s.spend(1)
 				if w := &x.wants[i-1].wantSummary; mayList(w) {
 					unranked = append(unranked, w)
@@ -248,13 +249,13 @@ func (s *unfilledSearch) selectsFew(passes func(*wantSummary) bool) bool {
 	return passed < samples/32
 }
 
-func (s *unfilledSearch) selects(o owner) bool {
+func (s *unfilledSearch) selects(o names.Owner) bool {
 	if s.owners == nil {
 		return true
 	} else if s.owners[o] == 0 {
-		has := func(kind labelKind, key string) bool { return key == "" || s.names.owners.key(o, kind) == key }
+		has := func(kind names.LabelKind, key string) bool { return key == "" || s.names.owners.Key(o, kind) == key }
 		s.owners[o] = -1
-		if has(byOwner, s.Owner) && has(byCrew, s.Crew) && has(byIncident, s.Labels.Incident) {
+		if has(names.ByOwner, s.Owner) && has(names.ByCrew, s.Crew) && has(names.ByIncident, s.Labels.Incident) {
 			s.owners[o] = 1
 		}
 	}
@@ -266,7 +267,7 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 	if w.sibling == ids.None {
 		return false
 	}
-	row := schema.Row{Labels: s.names.owners.labels(w.owner)}
+	row := schema.Row{Labels: s.names.owners.Labels(w.owner)}
 	if s.serves(w.sibling, row.Incident) {
 		return true
 	} else if !s.names.numbered {
@@ -284,17 +285,17 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 func (s *unfilledSearch) open(request uint64) (open []openRow) {
 	read := map[string]bool{}
 	add := func(w *wantSummary) {
-		name := s.names.owners.name(w.owner)
+		name := s.names.owners.Name(w.owner)
 		if read[name] {
 			return
 		}
 		s.spend(workPerWant)
-		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.labels(w.owner))
+		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.Labels(w.owner))
 		read[name] = q.IsStored()
 		for _, q.Want = range append(q.Others, q.Want) {
 			// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
 			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.hasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
-				open = append(open, openRow{q, book, s.names.owners.label(labelRow{Labels: q.Labels})})
+				open = append(open, openRow{q, book, s.names.owners.Label(names.Labels{Labels: q.Labels})})
 			}
 		}
 	}

@@ -4,13 +4,14 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/names"
 )
 
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
 func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, looked int) {
 	v.reads.all()
-	incident, kind = labelKey(incident), fold.Key(kind)
-	matches := map[owner]bool{}
+	incident, kind = names.LabelKey(incident), fold.Key(kind)
+	matches := map[names.Owner]bool{}
 	var claims []calendar.Claim
 	looked = len(v.fleet.members) / membersPerLook
 	for _, n := range v.fleet.byID { // their numbers may differ between views
@@ -25,7 +26,7 @@ func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, 
 			o := v.rows.record(c.Booking).owner
 			match, known := matches[o]
 			if !known {
-				match = v.names.owners.key(o, byIncident) == incident
+				match = v.names.owners.Key(o, names.ByIncident) == incident
 				matches[o] = match
 			}
 			if match {

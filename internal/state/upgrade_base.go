@@ -47,7 +47,7 @@ func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 	for in.Rest() != "" {
 		old := readOldNotice(&in)
 		n, a := old.Notice, old.answer()
-		n.Labels, n.By = v.names.owners.labels(v.names.owners.spelled(in.Text())), v.names.owners.name(v.names.owners.spelled(in.Text()))
+		n.Labels, n.By = v.names.owners.Labels(v.names.owners.FromPortable(in.Text())), v.names.owners.Name(v.names.owners.FromPortable(in.Text()))
 		_, end := in.Uint32(), min(schema.Minute(in.Uint32()), schema.MinuteMax)
 		// The row doesn't say when the notice was made. A mark must replace it at a voter too, which knows that.
 		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure || old.namesNoSlot() {

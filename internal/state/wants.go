@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A PutWant has no places, which would cost every camp's link their bytes. Mostly they are where its units are at that commit, and
@@ -40,12 +41,12 @@ func wantRank(w *schema.Want) uint64 {
 // A wantRow notes that a request has been given a need, or has lost it, so that the list can find its row.
 type wantRow struct {
 	booking ids.Key
-	owner   owner
+	owner   names.Owner
 	fields  string // of the Want
 }
 
 // listWant adds one. Unless the want names its booking, it replaces the owner's last; see RequestRow.Others.
-func (v *view) listWant(booking string, labels owner, want *schema.Want) {
+func (v *view) listWant(booking string, labels names.Owner, want *schema.Want) {
 	switch rows := v.rows.(type) {
 	case *Tables:
 		rows.listWantOf(v.names.ids.Intern(booking), labels, want)
@@ -58,7 +59,7 @@ func (v *view) listWant(booking string, labels owner, want *schema.Want) {
 	}
 }
 
-func (t *Tables) listWantOf(booking ids.Key, labels owner, want *schema.Want) {
+func (t *Tables) listWantOf(booking ids.Key, labels names.Owner, want *schema.Want) {
 	b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(booking)), uint64(labels)))
 	t.wants.Append(schema.EndText(want.Append(b), start), t.ledger.Policy)
 }
@@ -72,7 +73,7 @@ func wantRows(batch string) iter.Seq[wantRow] {
 }
 
 func readWantRow(in *schema.RowReader) wantRow {
-	return wantRow{ids.Key(in.Uint32()), owner(in.Uint32()), in.Text()}
+	return wantRow{ids.Key(in.Uint32()), names.Owner(in.Uint32()), in.Text()}
 }
 
 // A looseWant is one that no index has, since it is an overlay's or is not in a batch yet.
@@ -84,14 +85,14 @@ type looseWant struct {
 // appendWant appends a want for a base. It begins with the commit of its book, which only earlier releases read.
 func (t *Tables) appendWant(b []byte, w *wantRow) []byte {
 	b = schema.AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).order)), t.names.ids.ID(w.booking))
-	return schema.AppendText(schema.AppendText(b, t.names.owners.spelling(w.owner)), w.fields)
+	return schema.AppendText(schema.AppendText(b, t.names.owners.Portable(w.owner)), w.fields)
 }
 
 // restoreWant is the inverse of appendWant.
 func (t *Tables) restoreWant(in schema.RowReader) bool {
 	var w schema.Want
 	in.Uint64()
-	about := schema.Row{ID: in.Text(), Labels: t.names.owners.labels(t.names.owners.spelled(in.Text()))}
+	about := schema.Row{ID: in.Text(), Labels: t.names.owners.Labels(t.names.owners.FromPortable(in.Text()))}
 	fields := schema.ReadRow(in.Text())
 	fields.Want(&w)
 	was := t.Request(strings.Clone(t.numberOf(t.names.ids.Intern(about.ID))), about.Labels)

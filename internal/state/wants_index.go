@@ -11,6 +11,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/names"
 )
 
 // A wantIndex orders the wants in the batches of a spill.List, and finds those of one request. Tables share it with their
@@ -33,7 +34,7 @@ type wantSummary struct {
 	request uint64        // a hash of its name, which is never zero
 	end     schema.Minute // zero for a withdrawal
 	kinds   kindSet
-	owner   owner
+	owner   names.Owner
 	book    ids.Key
 	// sibling is a committed booking of the request: at first the want's own, and then the last that was seen to fill it.
 	sibling ids.Key
@@ -86,7 +87,7 @@ func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
 				if scratch.Booking == "" {
-					x.replace(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
+					x.replace(s.request, func(o names.Owner) bool { return t.names.owners.Name(o) == t.names.owners.Name(w.owner) })
 				}
 				x.add(indexedWant{wantSummary: s, batch: int32(n)})
 			}
@@ -127,7 +128,7 @@ func (v *view) summarize(x *wantIndex, row *wantRow, w *schema.Want) wantSummary
 }
 
 func (v *view) requestOf(row *wantRow) uint64 {
-	return xxhash.Sum64(schema.AppendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))) | 1<<63
+	return xxhash.Sum64(schema.AppendRequestName(make([]byte, 0, 128), v.names.owners.Labels(row.owner).Incident, v.numberOf(row.booking))) | 1<<63
 }
 
 // numberOf returns the number of a booking's request. It is good until the next change.
@@ -168,7 +169,7 @@ func (x *wantIndex) add(w indexedWant) {
 }
 
 // replace marks one owner's last want of a request.
-func (x *wantIndex) replace(request uint64, owns func(owner) bool) {
+func (x *wantIndex) replace(request uint64, owns func(names.Owner) bool) {
 	for i := x.latest(request); i >= 0; i = x.previous(i) {
 		if w := &x.wants[i]; owns(w.owner) {
 			w.replacedIn = int32(len(x.batches))
