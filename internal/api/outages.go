@@ -67,6 +67,6 @@ func claimsHit(view state.Reader, r schema.Resource, during, unread schema.Windo
 		rest = claims[limitMax-1].End
 	}
 	return slices.DeleteFunc(claims, func(claim state.Claim) bool {
-		return r.InService && !slices.ContainsFunc(outages, func(w *state.ServiceWindow) bool { return w.Overlaps(during) && w.Overlaps(claim.Window) })
+		return r.InService && !slices.ContainsFunc(outages, func(w *schema.ServiceWindow) bool { return w.Overlaps(during) && w.Overlaps(claim.Window) })
 	}), rest
 }

@@ -89,3 +89,11 @@ func (a Attributes) Get(name string) string {
 
 // IsSound reports whether AttributesOf could have made them.
 func (a Attributes) IsSound() bool { return AttributesOf(a.Map()) == a }
+
+// A ServiceWindow is a time for which a resource is out of service. It has the id of the write that made it.
+type ServiceWindow struct {
+	ID, Resource string
+	Window
+	By, Note  string
+	Tentative bool
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 
@@ -19,11 +20,11 @@ type Activity struct {
 	// Shared differs if anybody's list may, as after an archive.
 	Shared uint64
 
-	downtimes map[downtime]outage
+	downtimes map[downtime]fleet.Outage
 }
 
 type downtime struct {
-	resourceNumber
+	fleet.Number
 	schema.Window
 }
 
@@ -48,7 +49,7 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 			sum++
 		}
 		for _, g := range o.grantedTo(v) {
-			sum = mix(sum+uint64(g.resource), uint64(g.Start)<<32|uint64(g.End))
+			sum = mix(sum+uint64(g.Resource), uint64(g.Start)<<32|uint64(g.End))
 		}
 		sums[x.groupOf(v.owner).number] += sum
 	}
@@ -68,9 +69,9 @@ func mix(a, b uint64) uint64 {
 
 func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []uint64) Activity {
 	x, a := v.labelIndex(names.ByOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
-	a.Outages, a.downtimes = make([]bool, len(owners)), map[downtime]outage{}
+	a.Outages, a.downtimes = make([]bool, len(owners)), map[downtime]fleet.Outage{}
 	for n, w := range v.downtimes() {
-		a.downtimes[downtime{n, w}] = v.outageOf([]grant{{Window: w, resource: n}})
+		a.downtimes[downtime{n, w}] = v.outageOf([]fleet.Slot{{Window: w, Resource: n}})
 	}
 	concerned := v.concerned(x, a.downtimes, last.downtimes)
 	for i, name := range owners {
@@ -86,14 +87,14 @@ func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []ui
 }
 
 // concerned returns the groups that have a booking in a downtime which is not as it was.
-func (v *view) concerned(x *labelIndex, now, before map[downtime]outage) map[int]bool {
+func (v *view) concerned(x *labelIndex, now, before map[downtime]fleet.Outage) map[int]bool {
 	groups := map[int]bool{}
-	for _, downtimes := range [...]map[downtime]outage{now, before} {
+	for _, downtimes := range [...]map[downtime]fleet.Outage{now, before} {
 		for d := range downtimes {
-			if before == nil || now[d] == before[d] || int(d.resourceNumber) >= len(v.fleet.members) {
+			if before == nil || now[d] == before[d] || int(d.Number) >= v.fleet.Len() {
 				continue
 			}
-			for _, c := range v.rows.appendClaims(nil, d.resourceNumber, d.Window, math.MaxInt) {
+			for _, c := range v.rows.appendClaims(nil, d.Number, d.Window, math.MaxInt) {
 				v.spend(1)
 				groups[x.groupOf(v.rows.holder(c.Booking).owner).number] = true
 			}
@@ -112,7 +113,7 @@ func (t *Tables) noteChange(x *labelIndex, o names.Owner) {
 }
 
 // noteBooking is called before a booking gets an owner and slots in the place of others.
-func (t *Tables) noteBooking(k ids.Key, before, o names.Owner, released, granted []grant) {
+func (t *Tables) noteBooking(k ids.Key, before, o names.Owner, released, granted []fleet.Slot) {
 	index := &t.names.index
 	if *index == (listIndex{}) {
 		return

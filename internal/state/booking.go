@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -35,10 +36,10 @@ func (v *view) checkFree(c *change, e *schema.Effect) error {
 }
 
 // firstTaken returns the first of a booking's new slots that overlaps another booking's or an earlier one of its own, or -1.
-func (v *view) firstTaken(k ids.Key, grants []grant) int {
+func (v *view) firstTaken(k ids.Key, grants []fleet.Slot) int {
 	for i, g := range grants {
-		clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
-		if v.rows.claimant(g.resource, g.Window, k) != ids.None || slices.ContainsFunc(grants[:i], clashes) {
+		clashes := func(o fleet.Slot) bool { return o.Resource == g.Resource && o.Overlaps(g.Window) }
+		if v.rows.claimant(g.Resource, g.Window, k) != ids.None || slices.ContainsFunc(grants[:i], clashes) {
 			return i
 		}
 	}
@@ -59,7 +60,7 @@ func (v *view) putBooking(c *change, e *schema.Effect) {
 	if e.Changed {
 		had := v.slotsOf(c.booking, r)
 		// If an edit leaves a booking only time that it had, the version in the edit's own record names the write which took that time.
-		if r.status == schema.StatusActive && e.Status == schema.StatusActive && !c.Old && isWithin(c.grants, had) {
+		if r.status == schema.StatusActive && e.Status == schema.StatusActive && !c.Old && fleet.IsWithin(c.grants, had) {
 			edit := v.rows.record(c.key)
 			edit.setVersion(v.taker(c.booking, r))
 			v.rows.setRecord(c.key, edit)
@@ -70,16 +71,6 @@ func (v *view) putBooking(c *change, e *schema.Effect) {
 		v.setRow(c, e, r)
 		v.sum = sum
 	}
-}
-
-// isWithin reports whether each of some slots lies inside one that a booking had.
-func isWithin(grants, had []grant) bool {
-	for _, g := range grants {
-		if !slices.ContainsFunc(had, func(h grant) bool { return h.resource == g.resource && h.Contains(g.Window) }) {
-			return false
-		}
-	}
-	return true
 }
 
 // taker returns the last write that gave an active booking time which it did not have.
@@ -106,7 +97,7 @@ func (v *view) setRow(c *change, e *schema.Effect, r record) {
 }
 
 // replaceRow is setRow, given the slots that the booking has.
-func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []grant) {
+func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []fleet.Slot) {
 	labels := v.names.owners.Label(names.Labels{Labels: schema.Labels{Owner: or(e.Owner, c.By), Crew: e.Crew, Incident: e.Incident}, Maker: e.Maker, Noted: e.Noted})
 	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
 		v.dropOrder(c.booking)

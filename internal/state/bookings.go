@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,7 +17,7 @@ type bookingSearch struct {
 	*view
 	Filter
 	selection selection
-	resources map[resourceNumber]bool // nil for all
+	resources map[fleet.Number]bool // nil for all
 	lengths   *slotLengths
 	list      *shortlist[ids.Key]
 }
@@ -28,10 +29,10 @@ const claimCost = 4
 func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next *Cursor) {
 	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: newShortlist(after, limit, v.names.ids.ID)}
 	if len(f.Resources) > 0 {
-		s.resources = map[resourceNumber]bool{}
+		s.resources = map[fleet.Number]bool{}
 	}
 	for _, id := range f.Resources {
-		if n, ok := v.fleet.numbers.Find(id); ok {
+		if n, ok := v.fleet.Find(id); ok {
 			s.resources[n] = true
 		}
 	}
@@ -53,13 +54,13 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 	return page, next
 }
 
-func (s *bookingSearch) counts(n resourceNumber) bool { return s.resources == nil || s.resources[n] }
+func (s *bookingSearch) counts(n fleet.Number) bool { return s.resources == nil || s.resources[n] }
 
 // byCalendars reads each calendar only as far as the page can reach. It gives up once it has looked at so many claims and calendars.
 func (s *bookingSearch) byCalendars(budget int) bool {
 	rest := s.Window
 	if s.resources == nil {
-		budget -= len(s.fleet.members)
+		budget -= s.fleet.Len()
 	}
 	if !s.Steady {
 		rest.Start = schema.Minute(min(max(uint64(rest.Start), s.list.after.Rank), uint64(rest.End)))
@@ -67,7 +68,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 		return false // it would have to read most of every calendar
 	}
 	var claims []calendar.Claim
-	for n := resourceNumber(0); int(n) < len(s.fleet.members) && budget >= 0; n++ {
+	for n := fleet.Number(0); int(n) < s.fleet.Len() && budget >= 0; n++ {
 		for w, batch := rest, 2; s.counts(n) && w.Start < w.End && budget >= 0; batch = min(2*batch, 256) {
 			claims = s.rows.appendClaims(claims[:0], n, w, batch)
 			s.spend(1 + len(claims))
@@ -86,13 +87,13 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 	return budget >= 0
 }
 
-func (s *bookingSearch) considerClaim(n resourceNumber, c calendar.Claim) {
+func (s *bookingSearch) considerClaim(n fleet.Number, c calendar.Claim) {
 	r := s.rows.holder(c.Booking)
 	if !s.selection.has(r.owner) {
 		return
 	}
 	if r.is(several) {
-		if first, _ := s.firstInWindow(c.Booking, r); first.resource != n || first.Start != c.Start {
+		if first, _ := s.firstInWindow(c.Booking, r); first.Resource != n || first.Start != c.Start {
 			return
 		}
 	}
@@ -119,9 +120,9 @@ func (s *bookingSearch) among(holders iter.Seq2[ids.Key, record]) {
 }
 
 // firstInWindow returns the slot whose place a booking takes in the list.
-func (s *bookingSearch) firstInWindow(k ids.Key, r record) (first grant, ok bool) {
+func (s *bookingSearch) firstInWindow(k ids.Key, r record) (first fleet.Slot, ok bool) {
 	for _, g := range s.slotsOf(k, r) {
-		if s.counts(g.resource) && g.Overlaps(s.Window) && (!ok || g.Start < first.Start || g.Start == first.Start && g.resource < first.resource) {
+		if s.counts(g.Resource) && g.Overlaps(s.Window) && (!ok || g.Start < first.Start || g.Start == first.Start && g.Resource < first.Resource) {
 			first, ok = g, true
 		}
 	}
@@ -152,7 +153,7 @@ func (s *bookingSearch) orders() (from, to uint32) {
 }
 
 // slotsOf returns the slots of k in scratch space.
-func (v *view) slotsOf(k ids.Key, r record) []grant {
+func (v *view) slotsOf(k ids.Key, r record) []fleet.Slot {
 	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
 	return v.slots
 }

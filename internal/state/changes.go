@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 
@@ -114,7 +115,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 			}
 		}
 	}
-	v.eachStranded(owners, f.Window, func(k ids.Key, r record, span schema.Window, slots []grant) {
+	v.eachStranded(owners, f.Window, func(k ids.Key, r record, span schema.Window, slots []fleet.Slot) {
 		name, changed := v.names.owners.Name(r.owner), false
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.Name(h.owner) == name
@@ -124,8 +125,8 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 		}
 		if changed || v.rows.extra(acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
 			out := v.outageOf(slots)
-			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
-			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !changed {
+			c := finding{key: k, owner: r.owner, tentative: out.Tentative || v.outageIsMixed(k, out)}
+			if note(c, uint64(out.Hash)<<32|uint64(r.version)<<1); !changed {
 				add(c, schema.OutOfService, span)
 			}
 		}
@@ -142,7 +143,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 	return list
 }
 
-func (v *view) hasNewOutage(k ids.Key, name string, slots []grant) bool {
+func (v *view) hasNewOutage(k ids.Key, name string, slots []fleet.Slot) bool {
 	news, _ := v.outagesOf(k, name, slots)
 	return len(news) > 0
 }
@@ -157,7 +158,7 @@ func (v *view) cannotDescribe(c finding) bool {
 	lacks := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
 	if r.hasRow() {
 		lacks = c.tentative && v.names.owners.Name(r.owner) != v.names.owners.Name(c.owner) &&
-			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && endOfGrants(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
+			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && fleet.EndOf(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
 	return lacks && v.Forgot(v.names.ids.ID(c.key)) != No
 }
@@ -174,21 +175,21 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r record, span schema.Window, slots []grant)) {
-	if len(owners) > 0 && owners[0].bookings.count <= claimCost*len(v.fleet.members) {
+func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r record, span schema.Window, slots []fleet.Slot)) {
+	if len(owners) > 0 && owners[0].bookings.count <= claimCost*v.fleet.Len() {
 		for k, r := range v.holdersIn(owners) {
-			if !r.is(several) && !v.fleet.members[r.firstSlot().resource].downDuring(schema.Window{Start: r.start, End: schema.MinuteMax}) {
+			if !r.is(several) && !v.fleet.Member(r.firstSlot().resource).DownDuring(schema.Window{Start: r.start, End: schema.MinuteMax}) {
 				continue
 			}
-			stranded := func(g grant) bool { return g.Overlaps(within) && v.fleet.members[g.resource].downDuring(g.Window) }
+			stranded := func(g fleet.Slot) bool { return g.Overlaps(within) && v.fleet.Member(g.Resource).DownDuring(g.Window) }
 			if slots := v.slotsOf(k, r); slices.ContainsFunc(slots, stranded) {
-				f(k, r, spanOf(slots), slots)
+				f(k, r, fleet.SpanOf(slots), slots)
 			}
 		}
 		return
 	}
 	var claims []calendar.Claim
-	one, seen := make([]grant, 1), map[ids.Key]bool{}
+	one, seen := make([]fleet.Slot, 1), map[ids.Key]bool{}
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
@@ -196,27 +197,19 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 				continue
 			}
 			// A booking is met more than once if it has several slots, or its slot is in several downtimes.
-			r, m := v.rows.record(c.Booking), v.fleet.members[n]
+			r, m := v.rows.record(c.Booking), v.fleet.Member(n)
 			if !owners.has(r.owner) || seen[c.Booking] {
 				continue
-			} else if r.is(several) || len(m.windows) > 0 {
+			} else if r.is(several) || len(m.Windows) > 0 {
 				seen[c.Booking] = true
 			}
-			slots := append(one[:0], grant{Window: c.Window, resource: n})
+			slots := append(one[:0], fleet.Slot{Window: c.Window, Resource: n})
 			if r.is(several) {
 				slots = v.slotsOf(c.Booking, r)
 			}
-			f(c.Booking, r, spanOf(slots), slots)
+			f(c.Booking, r, fleet.SpanOf(slots), slots)
 		}
 	}
-}
-
-func spanOf(slots []grant) schema.Window {
-	span := slots[0].Window
-	for _, g := range slots {
-		span = span.Spanning(g.Window)
-	}
-	return span
 }
 
 // postingsIn yields at least those that have a change which a selection may want.
@@ -246,7 +239,7 @@ func (v *view) spell(found finding) Change {
 		Booking: v.names.ids.ID(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
 		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head, Told: v.telling(found),
 	}
-	var out outage
+	var out fleet.Outage
 	if status, now := v.standingFor(k, labels.Owner); status != 0 {
 		r := v.rows.record(k)
 		slots := v.slotsOf(k, r)
@@ -260,7 +253,7 @@ func (v *view) spell(found finding) Change {
 		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
-		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || r.is(touched) || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
+		c.OutOfService, c.Tentative = out.Hash != 0, c.Tentative || r.is(touched) || out.Tentative || out.Hash != 0 && v.outageIsMixed(k, out)
 	} else if r := v.rows.record(k); c.Kind == schema.Lost && c.Cause.AboutSlots() && r.isDead() && r.status == 0 {
 		c.Request = c.Booking // a book that an earlier release rejected has no row
 	}
@@ -269,7 +262,7 @@ func (v *view) spell(found finding) Change {
 	}
 	switch kind := v.listedKind(found, c.Kind, c.Cause); {
 	case !c.Kind.IsChange():
-		c.Kind, c.Was, c.Cause, c.By = schema.OutOfService, slices.Clone(c.Now), schema.CauseOutOfService, v.names.owners.Name(out.by)
+		c.Kind, c.Was, c.Cause, c.By = schema.OutOfService, slices.Clone(c.Now), schema.CauseOutOfService, v.names.owners.Name(out.By)
 	case kind == schema.Archived:
 		c.Kind, c.Cause, c.By = kind, schema.CauseArchived, ""
 	case kind == schema.Pending:
@@ -285,7 +278,7 @@ func (v *view) spell(found finding) Change {
 // Only open time counts, since a replica with a base can't say who has the rest, and all must list the same.
 func (v *view) blame(found finding, c *Change) string {
 	for _, s := range c.Was {
-		n, ok := v.fleet.numbers.Find(s.Resource)
+		n, ok := v.fleet.Find(s.Resource)
 		switch {
 		case !ok:
 		case c.Cause == schema.CauseHeld, schema.CauseDiverted <= c.Cause && c.Cause <= schema.CauseUnfounded:
@@ -298,8 +291,8 @@ func (v *view) blame(found finding, c *Change) string {
 				}
 			}
 		case c.Cause == schema.CauseOutOfService:
-			if out := v.outageOf([]grant{{Window: s.Window, resource: n}}); out.hash != 0 {
-				return v.names.owners.Name(out.by)
+			if out := v.outageOf([]fleet.Slot{{Window: s.Window, Resource: n}}); out.Hash != 0 {
+				return v.names.owners.Name(out.By)
 			}
 		}
 	}

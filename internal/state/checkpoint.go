@@ -10,6 +10,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
@@ -66,13 +67,13 @@ func transferTables(t *tape.Tape, s *Tables) {
 	t.Flag(&s.names.numbered)
 	spill.Transfer(t, &s.wants, s.ledger.File)
 	spill.Transfer(t, &s.edits, s.ledger.File)
-	resources := uint32(len(s.fleet.members))
+	resources := uint32(s.fleet.Len())
 	tape.Word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.Failed(); n++ {
 		if transferResource(t, s, n); !t.Failed() {
 			calendar.Transfer(t, &s.calendars[n])
-			tape.Word(t, &s.fleet.members[n].outage.hash)
-			tape.Word(t, &s.fleet.members[n].outage.by)
+			tape.Word(t, &s.fleet.Members()[n].Outage.Hash)
+			tape.Word(t, &s.fleet.Members()[n].Outage.By)
 		}
 	}
 	transferWindows(t, s)
@@ -153,7 +154,7 @@ func transferPassed(t *tape.Tape, passed map[uint64]uint64) {
 func transferResource(t *tape.Tape, s *Tables, n int) {
 	f := s.fleet
 	if !t.Loading() {
-		t.Text(new(string(schema.AppendResource(nil, &f.members[n].Resource))))
+		t.Text(new(string(schema.AppendResource(nil, &f.Members()[n].Resource))))
 		return
 	}
 	var row string
@@ -161,9 +162,9 @@ func transferResource(t *tape.Tape, s *Tables, n int) {
 	t.Text(&row)
 	in := schema.ReadRow(row)
 	in.Resource(&r)
-	if _, twice := f.numbers.Find(r.ID); in.Failed() || twice {
+	if _, twice := f.Find(r.ID); in.Failed() || twice {
 		t.Fail()
 		return
 	}
-	s.putMember(newMember(&r, &member{}, s.names.tagLists))
+	s.putMember(fleet.NewMember(&r, &fleet.Member{}, s.names.tagLists))
 }

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -182,7 +183,9 @@ func (d *Doubles) selects(f UnfilledFilter, k ids.Key) bool {
 	has := func(kind names.LabelKind) bool {
 		return names.KeyOf(f.Labels, kind) == "" || names.KeyOf(f.Labels, kind) == names.KeyOf(l, kind)
 	}
-	ofKind := func(g grant) bool { return f.Kind == "" || d.v.fleet.members[g.resource].kindKey == fold.Key(f.Kind) }
+	ofKind := func(g fleet.Slot) bool {
+		return f.Kind == "" || d.v.fleet.Member(g.Resource).KindKey == fold.Key(f.Kind)
+	}
 	return has(names.ByOwner) && has(names.ByCrew) && has(names.ByIncident) && slices.ContainsFunc(d.v.slotsOf(k, r), ofKind)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -23,7 +24,7 @@ type driftIndex struct {
 	// These may give a search another candidate.
 	freed [driftPeriods][]touch // by the time that they overlap; several periods share a list
 	long  []touch               // those that overlap too many
-	moved []place               // where resources have come to be
+	moved []fleet.Place         // where resources have come to be
 }
 
 const (
@@ -104,7 +105,7 @@ func (d *Drift) misses(v *view, reads []touch, areas []area) bool {
 		x.add(v.fleet, t)
 	}
 	for _, t := range reads {
-		if d.has(t) || t.kind == ofForeseen && asWindow(v.fleet.members[t.number].At) != t.Window {
+		if d.has(t) || t.kind == ofForeseen && asWindow(v.fleet.Member(fleet.Number(t.number)).At) != t.Window {
 			return false
 		}
 	}
@@ -126,12 +127,12 @@ func periodsOf(w schema.Window) func(yield func(int) bool) {
 	}
 }
 
-func (x *driftIndex) add(f *fleet, t touch) {
+func (x *driftIndex) add(f *fleet.Fleet, t touch) {
 	last := &x.last[t.bucket()]
 	x.earlier = append(x.earlier, *last)
 	switch *last = int32(len(x.earlier)); {
 	case t.kind == ofPlace:
-		x.moved = append(x.moved, f.members[t.number].place(resourceNumber(t.number)))
+		x.moved = append(x.moved, f.Member(fleet.Number(t.number)).Place(fleet.Number(t.number)))
 	case t.kind != ofFreed:
 	case t.End-t.Start > periodsEachMax*periodMinutes:
 		x.long = append(x.long, t)
@@ -179,12 +180,12 @@ func mayMatch(slots []touch, w schema.Window, matches func(touch) bool) bool {
 // opens reports whether a search might find another candidate in an area: one that has moved there, or has been freed there.
 func (x *driftIndex) opens(v *view, a *area) bool {
 	for _, to := range x.moved {
-		if len(x.moved) > driftScanMax || a.has(to.Vector) && a.wouldYield(v, to.resource) {
+		if len(x.moved) > driftScanMax || a.has(to.Vector) && a.wouldYield(v, to.Resource) {
 			return true
 		}
 	}
 	freed := func(s touch) bool {
-		return a.chain.isBlindTo(s.chain) && a.has(v.fleet.members[s.number].vector) && a.wouldYield(v, resourceNumber(s.number))
+		return a.chain.isBlindTo(s.chain) && a.has(v.fleet.Member(fleet.Number(s.number)).Vector) && a.wouldYield(v, fleet.Number(s.number))
 	}
 	for period := range periodsOf(a.Window) {
 		if mayMatch(x.freed[period], a.Window, freed) {
@@ -197,6 +198,6 @@ func (x *driftIndex) opens(v *view, a *area) bool {
 func (a *area) has(v geo.Vector) bool { return a.centre.DistanceTo(v) <= a.reach }
 
 // wouldYield reports false if a search would pass over a resource wherever that was.
-func (a *area) wouldYield(v *view, n resourceNumber) bool {
-	return v.fleet.members[n].kindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == ids.None)
+func (a *area) wouldYield(v *view, n fleet.Number) bool {
+	return v.fleet.Member(n).KindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == ids.None)
 }

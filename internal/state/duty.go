@@ -22,14 +22,14 @@ func (l *Limit) String() string {
 
 // LimitsOn implements Reader.
 func (v *view) LimitsOn(limits []*Limit, resource string) []*Limit {
-	n, ok := v.fleet.numbers.Find(resource)
+	n, ok := v.fleet.Find(resource)
 	if !ok {
 		return limits
 	}
 	v.reads.service(n)
-	m := v.fleet.members[n]
+	m := v.fleet.Member(n)
 	for _, l := range v.register.limits {
-		if l.Kind != "" && l.selects == m.kindKey || l.Kind == "" && slices.Contains(v.names.tagLists.keys[m.tags], l.selects) {
+		if l.Kind != "" && l.selects == m.KindKey || l.Kind == "" && slices.Contains(v.names.tagLists.Keys(m.TagList), l.selects) {
 			limits = append(limits, l)
 		}
 	}
@@ -38,7 +38,7 @@ func (v *view) LimitsOn(limits []*Limit, resource string) []*Limit {
 
 // Booked implements Reader.
 func (v *view) Booked(times []schema.Window, resource string, w schema.Window, except string, also []string) []schema.Window {
-	n, ok := v.fleet.numbers.Find(resource)
+	n, ok := v.fleet.Find(resource)
 	if !ok {
 		return times
 	}

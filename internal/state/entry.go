@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -168,21 +169,21 @@ const furtherSlotBytes = 8
 // furtherSlot reads the first of those.
 func furtherSlot(slots string) slotRef {
 	word := little.Uint64([]byte(slots[:furtherSlotBytes]))
-	return slotRef{schema.Minute(word), resourceNumber(word >> 40), uint8(word >> 32)}
+	return slotRef{schema.Minute(word), fleet.Number(word >> 40), uint8(word >> 32)}
 }
 
 // exchangeSlots gives an entry some slots in the place of those that it had. The booking is active if there are any.
-func (l *ledger) exchangeSlots(e *entry, released, slots []grant) {
-	l.keepReach(e, endOfGrants(released), endOfGrants(slots))
+func (l *ledger) exchangeSlots(e *entry, released, slots []fleet.Slot) {
+	l.keepReach(e, fleet.EndOf(released), fleet.EndOf(slots))
 	e.bits &= allFlags &^ (active | several)
 	if e.setPart(furtherSlots, ""); len(slots) == 0 {
 		return
 	}
-	e.setFirstSlot(slotRef{slots[0].Start, slots[0].resource, slots[0].choice})
+	e.setFirstSlot(slotRef{slots[0].Start, slots[0].Resource, slots[0].Choice})
 	if e.bits |= active; len(slots) > 1 {
 		texts := l.texts
 		for _, g := range slots[1:] {
-			texts = little.AppendUint64(texts, uint64(g.resource)<<40|uint64(g.choice)<<32|uint64(g.Start))
+			texts = little.AppendUint64(texts, uint64(g.Resource)<<40|uint64(g.Choice)<<32|uint64(g.Start))
 		}
 		e.bits |= several
 		e.setPart(furtherSlots, l.keep(texts))

@@ -4,6 +4,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -19,7 +20,7 @@ import (
 type usualCommit struct {
 	commit          uint64
 	by, id, booking string // the last is empty for a book
-	grants          []grant
+	grants          []fleet.Slot
 	labels          names.Owner
 	source          names.SourceNumber
 	attributes      string
@@ -33,7 +34,7 @@ type usualCommit struct {
 
 	// Scratch space.
 	entry                entry
-	had                  []grant
+	had                  []fleet.Slot
 	slots                []schema.Slot
 	spelled              []schema.Line
 	edit, orders, wanted []byte
@@ -58,7 +59,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 
 	r := e.record
 	u.had = f.appendHeld(u.had[:0], r, e.parts[furtherSlots])
-	if r.status == schema.StatusActive && status == schema.StatusActive && isWithin(u.grants, u.had) {
+	if r.status == schema.StatusActive && status == schema.StatusActive && fleet.IsWithin(u.grants, u.had) {
 		own.setVersion(f.taker(s.key, r))
 	}
 	r.setRow(u.labels, status, s.key, s.own)
@@ -71,7 +72,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	}
 	f.countSlots(or(u.booking, u.id), u.had, u.grants)
 	if f.moveClaims(e, s.key, r, u.had, u.grants); len(u.notice.row) > 0 {
-		l.raiseReach(e, u.notice.reach, endOfGrants(u.grants))
+		l.raiseReach(e, u.notice.reach, fleet.EndOf(u.grants))
 	}
 	if notices != "" || e.parts[noticeList] != "" {
 		f.noteNotices(s.key, e.parts[noticeList], notices)
@@ -90,7 +91,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.writes.key(s.own)
 		f.noteEdit(s.key, commit)
 	}
-	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && endOfGrants(u.grants) > f.season.Before {
+	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && fleet.EndOf(u.grants) > f.season.Before {
 		f.nameRequest(or(u.booking, u.id), f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident), u.tail.Request)
 	}
 	if u.hasOrder {
@@ -252,7 +253,7 @@ func (f *follower) applyPut(s *followStep, commit uint64) bool {
 	}
 	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)
 	u, n := &f.usual, f.meanings.resources[s.Target].number-1
-	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.members[n].ID
+	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.Member(n).ID
 	f.writes.key(s.own)
 	f.ledger.storeRecord(s.own, &record{order: uint32(commit), bits: known}, 0, annexHeadBytes)
 	if f.putResourceAt(n, true, e, u.id, u.by); s.Parts&schema.ByPlan != 0 {

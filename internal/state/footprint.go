@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
@@ -34,7 +35,7 @@ var untraced Footprint
 type touch struct {
 	kind   touchKind
 	chain  Chain  // that has read or changed it; see Round
-	number uint32 // a key, a resourceNumber or a hash
+	number uint32 // a key, a Number or a hash
 	schema.Window
 }
 
@@ -118,19 +119,19 @@ func (ts *Touches) name(name string) {
 	}
 }
 
-func (ts *Touches) slot(n resourceNumber, w schema.Window) {
+func (ts *Touches) slot(n fleet.Number, w schema.Window) {
 	if ts != nil {
 		ts.add(touch{kind: ofSlot, number: uint32(n), Window: w})
 	}
 }
 
-func (ts *Touches) place(n resourceNumber) {
+func (ts *Touches) place(n fleet.Number) {
 	if ts != nil {
 		ts.add(touch{kind: ofPlace, number: uint32(n)})
 	}
 }
 
-func (ts *Touches) service(n resourceNumber) {
+func (ts *Touches) service(n fleet.Number) {
 	if ts != nil {
 		ts.add(touch{kind: ofService, number: uint32(n)})
 	}
@@ -146,33 +147,29 @@ func (ts *Touches) effect(kind schema.EffectKind) {
 }
 
 // booking notes that a booking gets a record, and exchanges some slots for others.
-func (ts *Touches) booking(k ids.Key, released, granted []grant) {
+func (ts *Touches) booking(k ids.Key, released, granted []fleet.Slot) {
 	if ts == nil {
 		return
 	}
 	ts.addKey(k)
 	for _, g := range released {
-		ts.add(touch{kind: ofFreed, number: uint32(g.resource), Window: g.Window})
+		ts.add(touch{kind: ofFreed, number: uint32(g.Resource), Window: g.Window})
 	}
 	for _, g := range granted {
-		ts.slot(g.resource, g.Window)
+		ts.slot(g.Resource, g.Window)
 	}
 }
 
 // put notes that a fleet is about to get a member.
-func (ts *Touches) put(f *fleet, m *member) {
+func (ts *Touches) put(f *fleet.Fleet, m *fleet.Member) {
 	if ts == nil {
 		return
 	}
-	if n, ok := f.numbers.Find(m.ID); !ok {
+	if n, ok := f.Find(m.ID); !ok {
 		ts.all()
-	} else if ts.place(n); !m.onlyMoves(f.members[n]) {
+	} else if ts.place(n); !m.OnlyMoves(f.Member(n)) {
 		ts.service(n)
 	}
-}
-
-func (m *member) onlyMoves(was *member) bool {
-	return m.InService == was.InService && m.tags == was.tags && m.Kind == was.Kind && m.Attributes == was.Attributes
 }
 
 // NoteChanges has the tables add all that they change to ts, until it is called with nil. Forks don't.
@@ -243,7 +240,7 @@ func (s *Search) Next() (Candidate, bool) {
 	v.reads = nil // the area stands for the calendars that are passed over
 	c, ok := s.next()
 	if v.reads = &t.reads; ok {
-		n := v.fleet.number(c.ID)
+		n := v.fleet.Number(c.ID)
 		v.reads.slot(n, s.window)
 		v.reads.place(n)
 	}
@@ -255,7 +252,7 @@ func (s *Search) Next() (Candidate, bool) {
 }
 
 // BreadthMax is the most that Breadth could be, wherever the resources were.
-func (s *Search) BreadthMax() int { return len(s.view.fleet.members) }
+func (s *Search) BreadthMax() int { return s.view.fleet.Len() }
 
 // BreadthMatters tells an overlay that the result may depend on Breadth, and so on where any resource is.
 func (s *Search) BreadthMatters() { s.view.reads.all() }

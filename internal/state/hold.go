@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/tape"
 
 	"github.com/cespare/xxhash/v2"
@@ -58,12 +59,6 @@ const (
 	YieldsMax      = 256
 	formerHoldsMax = 4096 // the latest are kept
 )
-
-// A holdRef is a hold as one of its resources has it.
-type holdRef struct {
-	id string
-	schema.Window
-}
 
 func (h *Hold) hash() uint64 {
 	if h == nil {
@@ -123,31 +118,33 @@ func (o *Overlay) FormerHolds() []FormerHold { return o.base.former }
 func (v *view) setHold(h *Hold, newTerms bool) {
 	id, old := h.ID, v.holds.get(h.ID)
 	if old != nil && newTerms {
-		v.refer(old, func(refs []holdRef) []holdRef {
-			return slices.DeleteFunc(slices.Clone(refs), func(r holdRef) bool { return r.id == id })
+		v.refer(old, func(refs []fleet.HoldRef) []fleet.HoldRef {
+			return slices.DeleteFunc(slices.Clone(refs), func(r fleet.HoldRef) bool { return r.Id == id })
 		})
 	}
 	if len(h.Resources) == 0 {
 		h = nil
 	} else if newTerms {
-		v.refer(h, func(refs []holdRef) []holdRef { return append(slices.Clip(refs), holdRef{id, h.Window}) })
+		v.refer(h, func(refs []fleet.HoldRef) []fleet.HoldRef {
+			return append(slices.Clip(refs), fleet.HoldRef{Id: id, Window: h.Window})
+		})
 	}
 	v.sum += h.hash() - old.hash()
 	v.rows.onUndo(v.holds.set(id, h))
 }
 
 // refer changes the lists of holds that a hold's resources have.
-func (v *view) refer(h *Hold, change func([]holdRef) []holdRef) {
+func (v *view) refer(h *Hold, change func([]fleet.HoldRef) []fleet.HoldRef) {
 	for _, id := range h.Resources {
-		m := *v.fleet.members[v.fleet.number(id)]
-		m.holds = change(m.holds)
+		m := *v.fleet.Member(v.fleet.Number(id))
+		m.Holds = change(m.Holds)
 		v.rows.putMember(&m)
 	}
 }
 
 func (v *view) hasAll(resources []string) bool {
 	return !slices.ContainsFunc(resources, func(id string) bool {
-		_, ok := v.fleet.numbers.Find(id)
+		_, ok := v.fleet.Find(id)
 		return !ok
 	})
 }
@@ -164,10 +161,10 @@ func (v *view) HoldCount() int { return v.holds.count }
 // HoldsOn implements Reader.
 func (v *view) HoldsOn(resource string, w schema.Window) []*Hold {
 	v.held = v.held[:0]
-	if n, ok := v.fleet.numbers.Find(resource); ok {
-		for _, ref := range v.fleet.members[n].holds {
+	if n, ok := v.fleet.Find(resource); ok {
+		for _, ref := range v.fleet.Member(n).Holds {
 			if ref.Overlaps(w) {
-				v.held = append(v.held, v.holds.get(ref.id))
+				v.held = append(v.held, v.holds.get(ref.Id))
 			}
 		}
 	}

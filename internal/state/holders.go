@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -20,7 +21,7 @@ type listRows interface {
 	// the bookings whose commits are outside a range, which it asks for now and then.
 	ownHolders(orders func() (from, to uint32)) iter.Seq2[ids.Key, record]
 	ownPostings() iter.Seq[posting]
-	ownSlots() iter.Seq2[resourceNumber, schema.Window]
+	ownSlots() iter.Seq2[fleet.Number, schema.Window]
 }
 
 func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
@@ -100,12 +101,12 @@ func (t *Tables) ownPostings() iter.Seq[posting] {
 	}
 }
 
-func (t *Tables) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
-	return func(yield func(resourceNumber, schema.Window) bool) {
+func (t *Tables) ownSlots() iter.Seq2[fleet.Number, schema.Window] {
+	return func(yield func(fleet.Number, schema.Window) bool) {
 		for n := range t.calendars {
 			t.spend(t.calendars[n].Size() * workPerPage)
 			for c := range t.calendars[n].During(schema.Window{End: schema.MinuteMax}) {
-				if !yield(resourceNumber(n), c.Window) {
+				if !yield(fleet.Number(n), c.Window) {
 					return
 				}
 			}
@@ -135,7 +136,7 @@ func (o *Overlay) holder(k ids.Key) record {
 func (o *Overlay) asHolder(v *version) (r record) {
 	if slots := o.grantedTo(v); len(slots) > 0 {
 		r = v.record
-		r.setFirstSlot(slotRef{slots[0].Start, slots[0].resource, slots[0].choice})
+		r.setFirstSlot(slotRef{slots[0].Start, slots[0].Resource, slots[0].Choice})
 		if r.bits |= active; len(slots) > 1 {
 			r.bits |= several
 		}
@@ -155,10 +156,10 @@ func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[ids.Key, record
 
 func (o *Overlay) ownPostings() iter.Seq[posting] { return maps.Values(o.board) }
 
-func (o *Overlay) ownSlots() iter.Seq2[resourceNumber, schema.Window] {
-	return func(yield func(resourceNumber, schema.Window) bool) {
+func (o *Overlay) ownSlots() iter.Seq2[fleet.Number, schema.Window] {
+	return func(yield func(fleet.Number, schema.Window) bool) {
 		for _, g := range o.granted {
-			if !yield(g.resource, g.Window) {
+			if !yield(g.Resource, g.Window) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -106,7 +107,7 @@ func (s *sparseKeys) all(yield func(ids.Key) bool) {
 // so this spares a look at the calendar for one that is long over.
 type slotLengths []schema.Minute
 
-func (l *slotLengths) note(n resourceNumber, w schema.Window) {
+func (l *slotLengths) note(n fleet.Number, w schema.Window) {
 	for int(n) >= len(*l) {
 		*l = append(*l, 0)
 	}
@@ -115,7 +116,7 @@ func (l *slotLengths) note(n resourceNumber, w schema.Window) {
 
 func (l *slotLengths) mayReach(s slotRef, m schema.Minute) bool { return s.start+(*l)[s.resource] > m }
 
-func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []grant) {
+func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []fleet.Slot) {
 	if len(slots) == 0 {
 		return
 	}
@@ -126,7 +127,7 @@ func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []grant) {
 	}
 	if x.lengths != nil {
 		for _, g := range slots {
-			x.lengths.note(g.resource, g.Window)
+			x.lengths.note(g.Resource, g.Window)
 		}
 	}
 }

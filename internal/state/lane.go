@@ -108,7 +108,7 @@ func (l *Lane) Expect(writes []Coming) { l.tables.Expect(writes) }
 
 // foresee returns where an earlier write of the round means to put a resource. A crew often moves a unit and then asks for it.
 func (l *Lane) foresee(resource string) (at geo.Point, ok bool) {
-	n, ok := l.fleet.numbers.Find(resource)
+	n, ok := l.fleet.Find(resource)
 	if !ok || l.round.moving[n/64%movingWords]>>(n%64)&1 == 0 {
 		return at, false
 	}

@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
@@ -103,7 +104,7 @@ func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
 	for k := range uint32(chunkSize) {
 		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, standing: standing{status: schema.StatusActive, answered: answered{200_000, 9_000_000 + 60*k}}}}
 		start := schema.Minute(30_000_000 + 999*k)
-		l.exchangeSlots(&e, nil, []grant{{schema.Window{Start: start, End: start + 60}, 30_000, 7}})
+		l.exchangeSlots(&e, nil, []fleet.Slot{{Window: schema.Window{Start: start, End: start + 60}, Resource: 30_000, Choice: 7}})
 		l.store(ids.Key(k), &e)
 	}
 	expect.Equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)

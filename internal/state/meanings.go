@@ -6,6 +6,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/names"
@@ -15,7 +16,7 @@ import (
 // by its text when it is first needed, and is zero until then.
 type meanings struct {
 	edition *numbered.Edition
-	fleet   *fleet // of the tables that last used them
+	fleet   *fleet.Fleet // of the tables that last used them
 
 	resources []resourceMeaning
 	clients   []clientMeaning
@@ -29,11 +30,11 @@ type meanings struct {
 }
 
 type resourceMeaning struct {
-	number resourceNumber // plus one
+	number fleet.Number // plus one
 	span   numbered.Span
 }
 
-const noResource = ^resourceNumber(0)
+const noResource = ^fleet.Number(0)
 
 type clientMeaning struct {
 	ids.KnownClient
@@ -95,15 +96,15 @@ func (cs combinations) add(terms uint64, n uint32) {
 }
 
 // resource reports false if that is not in the fleet. An earlier commit of the batch may yet put it.
-func (f *follower) resource(n numbered.Term) (resourceNumber, bool) {
+func (f *follower) resource(n numbered.Term) (fleet.Number, bool) {
 	if known := f.meanings.resources[n].number; known != 0 {
 		return known - 1, true
 	}
 	return f.findResource(n)
 }
 
-func (f *follower) findResource(n numbered.Term) (resourceNumber, bool) {
-	number, ok := f.fleet.numbers.Find(f.from.Dictionary().Text(numbered.ResourceTerm, n))
+func (f *follower) findResource(n numbered.Term) (fleet.Number, bool) {
+	number, ok := f.fleet.Find(f.from.Dictionary().Text(numbered.ResourceTerm, n))
 	if ok {
 		f.meanings.resources[n] = resourceMeaning{number + 1, f.from.Dictionary().Span(numbered.ResourceTerm, n)}
 	}

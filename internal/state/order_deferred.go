@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -114,7 +115,7 @@ func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Pa
 	client, counter := schema.HashClient(by, id)
 	edit, entries := t.names.lines.appendEdit(make([]byte, 0, packedEditRoom), client, counter, by, lines)
 	if target.Table == schema.ResourceTable {
-		n, ok := t.fleet.numbers.Find(target.ID)
+		n, ok := t.fleet.Find(target.ID)
 		if ok {
 			t.deferPut(n, parts, edit, entries)
 		}
@@ -131,7 +132,7 @@ func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Pa
 	return ok
 }
 
-func (t *Tables) deferPut(n resourceNumber, parts schema.Parts, edit []byte, entries int) {
+func (t *Tables) deferPut(n fleet.Number, parts schema.Parts, edit []byte, entries int) {
 	if mem.Extend(&t.deferred, int(n)+1); t.deferred[n] == nil {
 		t.deferred[n] = make([]byte, 0, 2*packedEditRoom)
 	}
@@ -198,7 +199,7 @@ func (v *view) settleOrder(target schema.Target) {
 			t.settleBooking(k)
 		}
 	case schema.ResourceTable:
-		if n, ok := t.fleet.numbers.Find(target.ID); ok {
+		if n, ok := t.fleet.Find(target.ID); ok {
 			if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
 				t.names.mayChange()
 				t.settle(n)
@@ -207,8 +208,8 @@ func (v *view) settleOrder(target schema.Target) {
 	}
 }
 
-func (t *Tables) settle(n resourceNumber) {
-	t.addItems(schema.Target{Table: schema.ResourceTable, ID: t.fleet.members[n].ID}, schema.ReadRow(mem.Frozen(t.deferred[n])))
+func (t *Tables) settle(n fleet.Number) {
+	t.addItems(schema.Target{Table: schema.ResourceTable, ID: t.fleet.Member(n).ID}, schema.ReadRow(mem.Frozen(t.deferred[n])))
 	t.deferred[n] = nil
 }
 

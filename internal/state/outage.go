@@ -6,38 +6,30 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
-	"emberline/internal/state/names"
 )
 
-// An outage stands for the writes that have put some slots out of service. The hash is of
-// their ids, so a resource that comes back and goes out again is news again.
-type outage struct {
-	hash      uint32      // zero if there are none
-	by        names.Owner // the author of one of them
-	tentative bool
+func addOutage(o *fleet.Outage, other fleet.Outage) {
+	*o = fleet.Outage{Hash: o.Hash + other.Hash, By: other.By, Tentative: o.Tentative || other.Tentative}
 }
 
-func (o *outage) add(other outage) {
-	*o = outage{o.hash + other.hash, other.by, o.tentative || other.tentative}
-}
-
-func (v *view) outageOf(slots []grant) (sum outage) {
-	v.eachOutage(slots, func(o outage, _ *ServiceWindow) { sum.add(o) })
+func (v *view) outageOf(slots []fleet.Slot) (sum fleet.Outage) {
+	v.eachOutage(slots, func(o fleet.Outage, _ *schema.ServiceWindow) { addOutage(&sum, o) })
 	return sum
 }
 
 // eachOutage gives f each outage with its service window, or with nil if it is of the whole resource.
-func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
+func (v *view) eachOutage(slots []fleet.Slot, f func(fleet.Outage, *schema.ServiceWindow)) {
 	for _, g := range slots {
-		v.reads.place(g.resource)
-		m := v.fleet.members[g.resource]
+		v.reads.place(g.Resource)
+		m := v.fleet.Member(g.Resource)
 		if !m.InService {
-			f(outage{m.outage.hash, m.outage.by, m.tentative}, nil)
+			f(fleet.Outage{Hash: m.Outage.Hash, By: m.Outage.By, Tentative: m.Tentative}, nil)
 		}
-		for _, w := range m.windows {
+		for _, w := range m.Windows {
 			if w.Overlaps(g.Window) {
-				f(outage{schema.NameHash(w.ID), v.names.owners.Intern(w.By), w.Tentative}, w)
+				f(fleet.Outage{Hash: schema.NameHash(w.ID), By: v.names.owners.Intern(w.By), Tentative: w.Tentative}, w)
 			}
 		}
 	}
@@ -76,13 +68,13 @@ func (v *view) acknowledge(k ids.Key, name string, outages []uint32) {
 }
 
 // outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.
-func (v *view) outagesOf(k ids.Key, name string, slots []grant) (news, seen []uint32) {
+func (v *view) outagesOf(k ids.Key, name string, slots []fleet.Slot) (news, seen []uint32) {
 	all, by := v.acknowledgedOf(k), uint64(schema.NameHash(name))<<32
-	v.eachOutage(slots, func(o outage, _ *ServiceWindow) {
-		if _, ok := slices.BinarySearch(all, by|uint64(o.hash)); ok {
-			seen = append(seen, o.hash)
+	v.eachOutage(slots, func(o fleet.Outage, _ *schema.ServiceWindow) {
+		if _, ok := slices.BinarySearch(all, by|uint64(o.Hash)); ok {
+			seen = append(seen, o.Hash)
 		} else {
-			news = append(news, o.hash)
+			news = append(news, o.Hash)
 		}
 	})
 	slices.Sort(news)
@@ -91,24 +83,24 @@ func (v *view) outagesOf(k ids.Key, name string, slots []grant) (news, seen []ui
 }
 
 // outageIsMixed reports whether an overlay has changed a booking, its notice or its outages. No commit need have had all three as they are.
-func (v *view) outageIsMixed(k ids.Key, out outage) bool {
+func (v *view) outageIsMixed(k ids.Key, out fleet.Outage) bool {
 	o, overlaid := v.rows.(*Overlay)
 	if !overlaid {
 		return false
 	}
 	_, noticed := o.board[k]
-	return noticed || o.version(k) != nil || o.base.outageOf(o.base.slotsOf(k, o.base.record(k))).hash != out.hash
+	return noticed || o.version(k) != nil || o.base.outageOf(o.base.slotsOf(k, o.base.record(k))).Hash != out.Hash
 }
 
 // downtimes yields the times at which resources are out of service.
-func (v *view) downtimes() iter.Seq2[resourceNumber, schema.Window] {
-	return func(yield func(resourceNumber, schema.Window) bool) {
-		for n, m := range v.fleet.members {
-			if !m.InService && !yield(resourceNumber(n), schema.Window{End: schema.MinuteMax}) {
+func (v *view) downtimes() iter.Seq2[fleet.Number, schema.Window] {
+	return func(yield func(fleet.Number, schema.Window) bool) {
+		for n, m := range v.fleet.Members() {
+			if !m.InService && !yield(fleet.Number(n), schema.Window{End: schema.MinuteMax}) {
 				return
 			}
-			for _, w := range m.windows {
-				if !yield(resourceNumber(n), w.Window) {
+			for _, w := range m.Windows {
+				if !yield(fleet.Number(n), w.Window) {
 					return
 				}
 			}

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -10,9 +11,9 @@ import (
 // up and nothing from the tables, whose rows are seldom in any cache.
 type redoLog struct {
 	rows   []rowChange
-	grants []grant // those that each has released, and then those that it has granted
-	sum    uint64  // that it has added to the state's
-	whole  bool    // the step has done nothing else
+	grants []fleet.Slot // those that each has released, and then those that it has granted
+	sum    uint64       // that it has added to the state's
+	whole  bool         // the step has done nothing else
 }
 
 type rowChange struct {
@@ -24,7 +25,7 @@ type rowChange struct {
 	deed              deed
 	ownerBit          uint64
 	text              string
-	member            *member
+	member            *fleet.Member
 }
 
 type rowChangeKind uint8
@@ -39,7 +40,7 @@ const (
 )
 
 // logChange notes a change that the step at hand is making.
-func (o *Overlay) logChange(c rowChange, released, granted []grant) {
+func (o *Overlay) logChange(c rowChange, released, granted []fleet.Slot) {
 	if log := &o.tracing.redo; o.writes != nil {
 		o.writes.booking(c.key, released, granted)
 		c.released, c.granted = uint8(len(released)), uint8(len(granted))

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
@@ -24,8 +25,8 @@ type batch struct {
 	from, to  int
 	steps     [preparedMax]followStep
 	firstSlot uint32
-	grants    []grant   // the slots from that one on
-	places    []slotRef // of those and of the ones that edits will release
+	grants    []fleet.Slot // the slots from that one on
+	places    []slotRef    // of those and of the ones that edits will release
 
 	counted, loose, countedEdits, looseEdits, puts stepSet
 }
@@ -80,7 +81,7 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 	slots := f.from.Slots()[b.firstSlot : last.FirstSlot+uint32(last.Slots)]
 	b.grants = mem.Resize(b.grants, len(slots))
 	for i, s := range slots {
-		b.grants[i] = grant{s.Window, f.meanings.resources[s.Resource].number - 1, s.Choice}
+		b.grants[i] = fleet.Slot{Window: s.Window, Resource: f.meanings.resources[s.Resource].number - 1, Choice: s.Choice}
 	}
 }
 
@@ -154,8 +155,8 @@ func (f *follower) findSlots() {
 	q, b := &f.ahead, &f.batch
 	b.places = b.places[:0]
 	for i := range b.grants {
-		if g := &b.grants[i]; g.resource != noResource || f.findResourceOf(i) {
-			b.places = append(b.places, slotRef{start: g.Start, resource: g.resource})
+		if g := &b.grants[i]; g.Resource != noResource || f.findResourceOf(i) {
+			b.places = append(b.places, slotRef{start: g.Start, resource: g.Resource})
 		}
 	}
 	for i := range (b.countedEdits | b.looseEdits).all {
@@ -172,7 +173,7 @@ func (f *follower) findSlots() {
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.
 func (f *follower) findResourceOf(slot int) (ok bool) {
 	at := f.firstSlot + uint32(slot)
-	if f.grants[slot].resource, ok = f.resource(f.from.Slots()[at].Resource); !ok {
+	if f.grants[slot].Resource, ok = f.resource(f.from.Slots()[at].Resource); !ok {
 		for i := range f.steps[:f.to-f.batch.from] {
 			s := &f.steps[i]
 			s.usual = s.usual && at-s.FirstSlot >= uint32(s.Slots)
@@ -184,9 +185,9 @@ func (f *follower) findResourceOf(slot int) (ok bool) {
 func (f *follower) fetchPuts() {
 	for i := range f.puts.all {
 		s := f.step(i)
-		var n resourceNumber
+		var n fleet.Number
 		if n, s.usual = f.resource(s.Target); s.usual {
-			m := f.fleet.members[n]
+			m := f.fleet.Member(n)
 			prefetch.Whole(&f.ahead, m)
 			prefetch.Text(&f.ahead, m.Kind)
 			if int(n) < len(f.deferred) && len(f.deferred[n]) > 0 {
@@ -196,9 +197,9 @@ func (f *follower) fetchPuts() {
 	}
 }
 
-func (t *Tables) fetchResource(q *prefetch.Batch, n resourceNumber) {
+func (t *Tables) fetchResource(q *prefetch.Batch, n fleet.Number) {
 	prefetch.Start(q, &t.calendars[n])
-	prefetch.Start(q, &t.fleet.idHashes[n])
+	t.fleet.FetchHash(q, n)
 }
 
 func (l *ledger) fetchPage(q *prefetch.Batch, k ids.Key) {

@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
 )
@@ -24,7 +25,7 @@ type comingID struct {
 
 type comingSlot struct {
 	hash     intern.Hash
-	resource resourceNumber
+	resource fleet.Number
 	start    schema.Minute
 }
 
@@ -43,7 +44,7 @@ func (o *Overlay) Expect(writes []Coming) { o.base.expect(writes, o.calendars) }
 
 // expect also takes the calendars of an overlay. Each pass takes one link for all the writes.
 func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
-	q, idTable, resources := new(prefetch.Batch), t.names.ids, &t.fleet.numbers
+	q, idTable, resources := new(prefetch.Batch), t.names.ids, t.fleet
 	own, edits, slots := make([]ids.Lookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
 		w := &writes[i]
@@ -71,7 +72,7 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	q.Send()
 	for _, s := range slots {
 		var ok bool
-		if s.resource, ok = resources.FetchText(q, s.hash); ok {
+		if s.resource, ok = resources.FetchID(q, s.hash); ok {
 			known = t.fetchSlot(q, known, s)
 		}
 	}
@@ -100,7 +101,7 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 
 func (t *Tables) fetchSlot(q *prefetch.Batch, slots []comingSlot, s comingSlot) []comingSlot {
 	t.fetchResource(q, s.resource)
-	prefetch.Start(q, &t.fleet.members[s.resource])
+	prefetch.Start(q, &t.fleet.Members()[s.resource])
 	return append(slots, s)
 }
 
@@ -141,12 +142,12 @@ func (t *Tables) fetchCalendars(q *prefetch.Batch, slots []comingSlot) {
 	q.Send()
 	for _, s := range slots {
 		t.calendars[s.resource].FetchBounds(q)
-		prefetch.Whole(q, t.fleet.members[s.resource])
+		prefetch.Whole(q, t.fleet.Member(s.resource))
 	}
 	q.Send()
 	for _, s := range slots {
 		t.calendars[s.resource].FetchLeaf(q, s.start)
-		prefetch.Text(q, t.fleet.members[s.resource].ID)
+		prefetch.Text(q, t.fleet.Member(s.resource).ID)
 	}
 }
 

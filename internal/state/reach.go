@@ -86,13 +86,6 @@ func noticeReach(n *schema.Notice) (end schema.Minute) {
 	return end
 }
 
-func endOfGrants(grants []grant) (end schema.Minute) {
-	for _, g := range grants {
-		end = max(end, g.End)
-	}
-	return end
-}
-
 // doubtRevoked lists every booking with an open answer that has replaced another, and was given to
 // what is now revoked. It may have been given to a thief, and the owner may still go by the answer before.
 func (t *Tables) doubtRevoked(rev *schema.Revocation) {

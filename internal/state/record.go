@@ -2,6 +2,7 @@ package state
 
 import (
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -59,14 +60,14 @@ func (r *record) setVersion(k ids.Key) { r.version = uint32(k) + 1 }
 // A slotRef is enough to find a slot in the calendars.
 type slotRef struct {
 	start    schema.Minute
-	resource resourceNumber
+	resource fleet.Number
 	choice   uint8
 }
 
 func (r record) firstSlot() slotRef {
 	return slotRef{
 		start:    r.start,
-		resource: resourceNumber(r.bits >> (flagBits + choiceBits)),
+		resource: fleet.Number(r.bits >> (flagBits + choiceBits)),
 		choice:   uint8(r.bits >> flagBits & (1<<choiceBits - 1)),
 	}
 }

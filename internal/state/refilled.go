@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -73,7 +74,7 @@ func (j *joiner) release(yield func(listed) bool) {
 		}
 		first := losses[0]
 		first.kind, first.refill = schema.Refilled, &refill{by: filler}
-		first.span = first.span.Spanning(spanOf(v.slotsOf(filler, v.rows.record(filler))))
+		first.span = first.span.Spanning(fleet.SpanOf(v.slotsOf(filler, v.rows.record(filler))))
 		for _, other := range losses[1:] {
 			first.refill.joined, first.span = append(first.refill.joined, other.finding), first.span.Spanning(other.span)
 		}

@@ -138,7 +138,7 @@ func (v *view) checkEntry(e *schema.Effect) error {
 	case schema.PutLimit:
 		sound = sound || ReadLimit(e.Of, e.Note) != nil
 	case schema.PutAttributes:
-		_, known := v.fleet.numbers.Find(e.Of)
+		_, known := v.fleet.Find(e.Of)
 		sound = known && schema.Attributes(e.Note).IsSound()
 	}
 	if !sound {
@@ -206,8 +206,8 @@ func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own record) bool
 		return o.follows(i.version, c)
 	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == schema.PutLimit && l != nil {
 		return o.follows(l.version, c)
-	} else if n, ok := o.fleet.numbers.Find(e.Of); e.Kind == schema.PutAttributes && ok {
-		return o.fleet.members[n].described != nil && o.follows(o.fleet.members[n].described.version, c)
+	} else if n, ok := o.fleet.Find(e.Of); e.Kind == schema.PutAttributes && ok {
+		return o.fleet.Member(n).Described != nil && o.follows(o.fleet.Member(n).Described.By, c)
 	}
 	return own.tookEffect()
 }
@@ -223,7 +223,7 @@ func (t *Tables) entryRows() (rows []string) {
 	for _, l := range t.register.limits {
 		add(schema.PutLimit, l.ID, l.Row())
 	}
-	for _, m := range t.fleet.members {
+	for _, m := range t.fleet.Members() {
 		if m.Attributes != "" {
 			add(schema.PutAttributes, m.ID, string(m.Attributes))
 		}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/schema/numbered"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -29,7 +30,7 @@ type Round struct {
 	moving [movingWords]uint64 // has a bit for the resource of each
 
 	// What lanes must forget of the slots that their searches have found taken.
-	freed        []grant
+	freed        []fleet.Slot
 	freedUnknown bool
 
 	results  numbered.Commits
@@ -39,7 +40,7 @@ type Round struct {
 // A move is where a write of the round means to put a resource.
 type move struct {
 	write    int
-	resource resourceNumber
+	resource fleet.Number
 	to       geo.Point
 }
 
@@ -63,11 +64,11 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 	r.freed, r.freedUnknown, t.writes = r.freed[:0], r.tables == nil || r.drift.everything, nil
 	for _, c := range r.drift.list {
 		if c.kind == ofFreed {
-			r.freed = append(r.freed, grant{Window: c.Window, resource: resourceNumber(c.number)})
+			r.freed = append(r.freed, fleet.Slot{Window: c.Window, Resource: fleet.Number(c.number)})
 		}
 	}
 	t.indexed, t.names.index = listIndex{}, listIndex{} // or else overlays would add to it
-	t.fleet.followMoves()
+	t.fleet.FollowMoves()
 	t.editIndex(len(t.edits.Places()))
 	r.writes, r.moves, r.moving = r.writes[:0], r.moves[:0], [movingWords]uint64{}
 	for i := range n {
@@ -78,7 +79,7 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
 		}
 		if w.Resource == "" {
 			continue
-		} else if n, ok := t.fleet.numbers.Find(w.Resource); ok {
+		} else if n, ok := t.fleet.Find(w.Resource); ok {
 			t.settleOrder(schema.Target{Table: schema.ResourceTable, ID: w.Resource})
 			r.moves = append(r.moves, move{i, n, w.To})
 			r.moving[n/64%movingWords] |= 1 << (n % 64)

@@ -8,6 +8,8 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -35,10 +37,11 @@ type Candidate struct {
 // multiplications for each place, and spares a look at any calendar out of turn.
 type Search struct {
 	sweep
-	waiting []neighbour // a heap of those in the band that are yet to be yielded
-	skipped []uint64    // for each tagList, the last search that was told to skip it
-	tags    []string    // the keys of those in the query
-	number  uint64      // of this search
+	waiting []neighbour      // a heap of those in the band that are yet to be yielded
+	skipped []uint64         // for each TagList, the last search that was told to skip it
+	tags    []string         // the keys of those in the query
+	number  uint64           // of this search
+	claims  []calendar.Claim // scratch space
 }
 
 // A sweep is the part of a Search that starts afresh each time.
@@ -51,10 +54,10 @@ type sweep struct {
 	centre geo.Vector
 	reach  geo.Distance
 
-	places               places
-	south, middle, north int          // the band is places[south:north], and the centre is at middle
-	reached              geo.Distance // every nearer resource has been dealt with
-	last                 tagList      // of the last candidate
+	places               fleet.Places
+	south, middle, north int           // the band is places[south:north], and the centre is at middle
+	reached              geo.Distance  // every nearer resource has been dealt with
+	last                 fleet.TagList // of the last candidate
 
 	probe   probe
 	indexed bool // probe is set
@@ -66,8 +69,8 @@ type sweep struct {
 // A neighbour is a resource within reach of a search's centre.
 type neighbour struct {
 	distance geo.Distance
-	resource resourceNumber
-	tags     tagList
+	resource fleet.Number
+	tags     fleet.TagList
 }
 
 const (
@@ -93,18 +96,17 @@ func (v *view) Search(q Query) *Search {
 	}
 	if q.Near != nil {
 		s.centre = q.Near.Vector()
-	} else if n, ok := v.fleet.numbers.Find(q.Around); ok {
+	} else if n, ok := v.fleet.Find(q.Around); ok {
 		v.reads.place(n)
-		s.centre = v.fleet.members[n].vector
+		s.centre = v.fleet.Member(n).Vector
 	} else {
 		return s
 	}
-	v.fleet.followMoves()
 	s.kind = fold.Key(q.Kind)
-	s.places, s.reach, s.tags = v.fleet.kinds[s.kind], geo.Reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
-	s.middle = s.places.rank(place{Vector: s.centre})
+	s.places, s.reach, s.tags = v.fleet.Places(s.kind), geo.Reach(q.WithinM), fleet.AppendKeys(s.tags[:0], q.Tags)
+	s.middle = s.places.Rank(fleet.Place{Vector: s.centre})
 	s.south, s.north = s.middle, s.middle
-	if more := len(v.names.tagLists.lists) - len(s.skipped); more > 0 {
+	if more := v.names.tagLists.Len() - len(s.skipped); more > 0 {
 		s.skipped = append(s.skipped, make([]uint64, more)...)
 	}
 	s.useIndex(false)
@@ -113,7 +115,7 @@ func (v *view) Search(q Query) *Search {
 
 func (s *Search) useIndex(needed bool) {
 	v := s.view
-	s.indexed = s.except == nil && v.taken.probe(&s.probe, s.window, len(v.fleet.members), needed)
+	s.indexed = s.except == nil && v.taken.probe(&s.probe, s.window, v.fleet.Len(), needed)
 	if s.indexed && s.self != ids.None {
 		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
 		v.taken.forget(v.slots)
@@ -130,19 +132,21 @@ func (s *Search) next() (Candidate, bool) {
 		}
 		s.steps += stepsPerCheck
 		if v.rows.claimant(n.resource, s.window, s.self) == ids.None || s.except != nil && !v.claimed(n.resource, s.window, s.except) {
-			m := v.fleet.members[n.resource]
-			if s.steps += len(m.windows) / 2; m.downDuring(s.window) {
+			m := v.fleet.Member(n.resource)
+			if s.steps += len(m.Windows) / 2; m.DownDuring(s.window) {
 				continue
 			}
 			s.reached, s.last = n.distance, n.tags
-			return Candidate{&m.Resource, n.distance, len(m.holds) > 0}, true
+			return Candidate{&m.Resource, n.distance, len(m.Holds) > 0}, true
 		}
 		if s.misses++; !s.indexed && s.misses == missesBeforeIndex {
 			s.useIndex(true)
 		}
 		if s.indexed {
-			v.taken.learn(&s.probe, v.rows, n.resource, s.window, s.self)
-			s.steps += stepsPerCheck + len(v.taken.claims)*stepsPerPush
+			w, limit := s.probe.toLearn(n.resource, s.window)
+			s.claims = v.rows.appendClaims(s.claims[:0], n.resource, w, limit)
+			s.probe.learn(n.resource, s.claims, s.self)
+			s.steps += stepsPerCheck + len(s.claims)*stepsPerPush
 		}
 	}
 	s.reached = s.reach
@@ -151,7 +155,7 @@ func (s *Search) next() (Candidate, bool) {
 
 // LacksTag reports whether the last candidate lacks one of the query's tags.
 func (s *Search) LacksTag() bool {
-	has := s.view.names.tagLists.keys[s.last]
+	has := s.view.names.tagLists.Keys(s.last)
 	return slices.ContainsFunc(s.tags, func(tag string) bool { return !slices.Contains(has, tag) })
 }
 
@@ -170,7 +174,7 @@ func (s *Search) Breadth() int {
 // earlier searches have left in the index, so no result may depend on it.
 func (s *Search) Work() int { return (s.steps + (s.north-s.south)/2) / stepsPerWork }
 
-func (s *Search) excludes(n resourceNumber, tags tagList) bool {
+func (s *Search) excludes(n fleet.Number, tags fleet.TagList) bool {
 	return s.skipped[tags] == s.number || s.indexed && s.probe.taken(n)
 }
 
@@ -188,7 +192,7 @@ func (s *Search) widen() {
 		if floor > s.reach || (len(s.waiting) > 0 && floor > s.waiting[0].distance) {
 			return
 		}
-		var stride places
+		var stride fleet.Places
 		length := strideMin + (s.north-s.south)/8
 		if southGap < northGap {
 			stride = s.places[max(s.south-length, 0):s.south]
@@ -201,16 +205,16 @@ func (s *Search) widen() {
 	}
 }
 
-func (s *Search) measure(stride places) {
+func (s *Search) measure(stride fleet.Places) {
 	for i := 0; i < len(stride); i++ {
 		if s.indexed {
 			if i += s.probe.countTaken(stride[i:]); i == len(stride) {
 				return
 			}
 		}
-		if p := &stride[i]; s.skipped[p.tags] != s.number {
+		if p := &stride[i]; s.skipped[p.Tags] != s.number {
 			if d := s.centre.DistanceTo(p.Vector); d <= s.reach {
-				s.push(neighbour{d, p.resource, p.tags})
+				s.push(neighbour{d, p.Resource, p.Tags})
 			}
 			s.steps += stepsPerPush
 		}
@@ -235,7 +239,7 @@ func (s *Search) before(a, b neighbour) bool {
 	if a.distance != b.distance {
 		return a.distance < b.distance
 	}
-	return s.view.fleet.members[a.resource].ID < s.view.fleet.members[b.resource].ID
+	return s.view.fleet.Member(a.resource).ID < s.view.fleet.Member(b.resource).ID
 }
 
 // push and pop are written out because container/heap would allocate for each neighbour.

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/fleet"
 )
 
 // scan answers a query without the band, the heap or the index.
@@ -124,7 +125,7 @@ func TestTheIndexIsBounded(t *testing.T) {
 	for day := range schema.Minute(1500) {
 		s.Free(Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: 300_000, Window: schema.Window{Start: day * 1440, End: day*1440 + 60}}, nil, Rank{}, 1)
 	}
-	expect.Equal(t, "tiles", len(s.taken.tiles), takenWordsMax/1024)
+	expect.Equal(t, "tiles", s.taken.Tiles(), takenWordsMax/1024)
 	commit(t, s, edit("w:2"))
 	expect.Equal(t, "free after a cancel", len(s.Free(Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: 300_000, Window: schema.Window{Start: 1499 * 1440, End: 1499*1440 + 60}}, nil, Rank{}, 9)), 1)
 }
@@ -137,7 +138,7 @@ func TestATileThatNoSearchUsesIsDropped(t *testing.T) {
 	for range dropIdleEvery {
 		x.probe(&used, early, 10, true)
 		used[0].learned++
-		x.forget([]grant{{Window: early}, {Window: late}})
+		x.forget([]fleet.Slot{{Window: early}, {Window: late}})
 	}
 	expect.Equal(t, "tiles", x.order, []tileID{used[0].id})
 	expect.Equal(t, "the tile in use", x.tiles[used[0].id] == used[0].tile && len(x.tiles) == 1, true)

@@ -69,8 +69,8 @@ func (o *Overlay) Snapshot() Reader {
 		s.revoked.Add(r)
 	}
 	if o.fleet == &o.ownFleet {
-		s.ownFleet.copy(o.fleet)
-		s.ownFleet.ownIDs()
+		s.ownFleet.Copy(o.fleet)
+		s.ownFleet.OwnIDs()
 		s.fleet = &s.ownFleet
 	}
 	return s

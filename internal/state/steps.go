@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 )
 
 // A plan is one write whose steps have ids of their own. Its result has an ordinary result for each step, and
@@ -22,24 +23,12 @@ func (v *view) makeWay(steps []schema.StepResult) {
 				continue
 			}
 			if k, r := v.find(e.Booking); r.is(active) {
-				if kept := common(v.slotsOf(k, r), c.grants); !slices.Equal(kept, v.slotsOf(k, r)) {
+				if kept := fleet.Common(v.slotsOf(k, r), c.grants); !slices.Equal(kept, v.slotsOf(k, r)) {
 					v.rebook(k, e.Booking, r, v.slotsOf(k, r), kept)
 				}
 			}
 		}
 	}
-}
-
-// common returns the parts of some slots that others have too.
-func common(slots, others []grant) (parts []grant) {
-	for _, s := range slots {
-		for _, o := range others {
-			if o.resource == s.resource && o.Overlaps(s.Window) {
-				parts = append(parts, grant{schema.Window{Start: max(s.Start, o.Start), End: min(s.End, o.End)}, s.resource, s.choice})
-			}
-		}
-	}
-	return parts
 }
 
 // standInForSteps is standInForForgotten for each step.

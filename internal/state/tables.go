@@ -7,6 +7,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
@@ -41,14 +42,14 @@ type Tables struct {
 
 type gap struct {
 	schema.Window
-	resource resourceNumber
+	resource fleet.Number
 	at       int // see calendar.Calendar.GapFor
 }
 
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &nameTables{owners: new(names.Owners), tagLists: newTagListTable(), sources: names.NewSources()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &nameTables{owners: new(names.Owners), tagLists: fleet.NewTagLists(), sources: names.NewSources()}, fleet: fleet.New()}
 	t.SetSpilling(spill.Policy{})
 	return t
 }
@@ -67,7 +68,7 @@ func (t *Tables) SetSpilling(s spill.Policy) {
 // Fork returns an independent copy, which shares memory until either side changes it.
 func (t *Tables) Fork() *Tables {
 	fork := &Tables{ledger: t.ledger.fork(), calendars: make([]calendar.Calendar, len(t.calendars)), passed: maps.Clone(t.passed), level: t.level}
-	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
+	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.Fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
 	for n := range t.calendars {
 		fork.calendars[n] = t.calendars[n].Fork()
 	}
@@ -88,7 +89,7 @@ func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
 	fork.names = &nameTables{
-		ids: t.names.ids.Clone(), owners: t.names.owners.Clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.Clone(), numbered: t.names.numbered,
+		ids: t.names.ids.Clone(), owners: t.names.owners.Clone(), tagLists: t.names.tagLists.Clone(), sources: t.names.sources.Clone(), numbered: t.names.numbered,
 		lines: lineSets{lines: slices.Clip(t.names.lines.lines)},
 	}
 	return fork
@@ -167,14 +168,14 @@ func (t *Tables) record(k ids.Key) record { return t.ledger.get(k) }
 
 func (t *Tables) conflicts(k ids.Key) []uint64 { return t.ledger.conflicts(k) }
 
-func (t *Tables) appendSlots(slots []grant, k ids.Key, r record) []grant {
+func (t *Tables) appendSlots(slots []fleet.Slot, k ids.Key, r record) []fleet.Slot {
 	if r.is(active | several) {
 		return t.appendHeld(slots, r, t.ledger.part(k, furtherSlots))
 	}
 	return t.appendHeld(slots, r, "")
 }
 
-func (t *Tables) appendHeld(slots []grant, r record, further string) []grant {
+func (t *Tables) appendHeld(slots []fleet.Slot, r record, further string) []fleet.Slot {
 	if !r.is(active) {
 		return slots
 	}
@@ -184,11 +185,11 @@ func (t *Tables) appendHeld(slots []grant, r record, further string) []grant {
 	return slots
 }
 
-func (t *Tables) grantAt(s slotRef) grant {
-	return grant{t.calendars[s.resource].At(s.start).Window, s.resource, s.choice}
+func (t *Tables) grantAt(s slotRef) fleet.Slot {
+	return fleet.Slot{Window: t.calendars[s.resource].At(s.start).Window, Resource: s.resource, Choice: s.choice}
 }
 
-func (t *Tables) claimant(n resourceNumber, w schema.Window, self ids.Key) ids.Key {
+func (t *Tables) claimant(n fleet.Number, w schema.Window, self ids.Key) ids.Key {
 	c := &t.calendars[n]
 	if t.gap = (gap{w, n, c.GapFor(w)}); t.gap.at >= 0 {
 		return ids.None
@@ -196,7 +197,7 @@ func (t *Tables) claimant(n resourceNumber, w schema.Window, self ids.Key) ids.K
 	return c.Claimant(w, self)
 }
 
-func (t *Tables) appendClaims(claims []calendar.Claim, n resourceNumber, w schema.Window, limit int) []calendar.Claim {
+func (t *Tables) appendClaims(claims []calendar.Claim, n fleet.Number, w schema.Window, limit int) []calendar.Claim {
 	return t.calendars[n].AppendDuring(claims, w, limit)
 }
 
@@ -205,23 +206,23 @@ func (t *Tables) setRecord(k ids.Key, r record) {
 	t.ledger.set(k, r)
 }
 
-func (t *Tables) setBooking(k ids.Key, r record, released, granted []grant) {
+func (t *Tables) setBooking(k ids.Key, r record, released, granted []fleet.Slot) {
 	t.moveClaims(t.ledger.edit(k), k, r, released, granted)
 	t.ledger.done()
 }
 
 // moveClaims is setBooking for an entry that has been loaded.
-func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []grant) {
+func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []fleet.Slot) {
 	t.writes.booking(k, released, granted)
 	t.noteBooking(k, e.owner, r.owner, released, granted)
 	for _, g := range released {
-		if t.calendars[g.resource].Remove(g.Start); g.resource == t.gap.resource {
+		if t.calendars[g.Resource].Remove(g.Start); g.Resource == t.gap.resource {
 			t.gap.at = -1
 		}
 	}
 	for i := len(granted) - 1; i >= 0; i-- {
 		g := granted[i]
-		if c, h := &t.calendars[g.resource], (calendar.Claim{Window: g.Window, Booking: k}); t.gap.Window != g.Window || t.gap.resource != g.resource || !c.Fill(t.gap.at, h) {
+		if c, h := &t.calendars[g.Resource], (calendar.Claim{Window: g.Window, Booking: k}); t.gap.Window != g.Window || t.gap.resource != g.Resource || !c.Fill(t.gap.at, h) {
 			c.Add(h)
 		}
 		t.gap.at = -1
@@ -230,8 +231,8 @@ func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []g
 	t.ledger.exchangeSlots(e, released, granted)
 }
 
-func (t *Tables) putMember(m *member) {
-	if t.writes.put(t.fleet, m); t.fleet.put(m) == nil {
+func (t *Tables) putMember(m *fleet.Member) {
+	if t.writes.put(t.fleet, m); t.fleet.Put(m) == nil {
 		t.calendars = append(t.calendars, calendar.Calendar{})
 	}
 }

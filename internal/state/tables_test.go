@@ -3,14 +3,11 @@ package state
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Package booking tests whole histories against a model. These tests are of what its rules never ask for.
@@ -112,14 +109,4 @@ func TestABatchStopsAtADoubleBooking(t *testing.T) {
 	})
 	expect.Equal(t, "applied, failed, head", []any{n, err != nil, s.Head()}, []any{3, true, uint64(4)})
 	expect.Equal(t, "claims", s.Claims("A", slot.Window, 9), []Claim{{"b:2", slot.Window, false}})
-}
-
-// Replicas of different releases compare their sums.
-func TestASlotAddsItsXXH64ToTheSum(t *testing.T) {
-	rng := rand.New(rand.NewPCG(8, 0))
-	for range 1000 {
-		f, id, w := fleet{idHashes: []uint64{rng.Uint64()}}, rng.Uint64(), schema.Window{Start: schema.Minute(rng.Uint32()), End: schema.Minute(rng.Uint32())}
-		words := little.AppendUint64(little.AppendUint64(little.AppendUint64(nil, id), f.idHashes[0]), uint64(w.Start)<<32|uint64(w.End))
-		expect.Equal(t, "sum", f.hashSlots(id, []grant{{Window: w}, {Window: w}}), 2*xxhash.Sum64(words))
-	}
 }

@@ -5,15 +5,9 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
-
-// When the fleet is nearly full, a search passes thousands of resources that are taken, and a
-// look at each calendar would cost it most of a millisecond. So searches remember what they have
-// found taken, as one bit for each resource and each cell of time, and later ones skip those.
-//
-// A set bit means that some claim overlaps the cell. A clear bit means nothing. So the index is
-// never built, a new claim needn't touch it, and a replica that doesn't search doesn't have one.
 
 // cellMinutes lists the lengths of cell, longest first. A window is tested against the cells
 // that lie wholly inside it, so short or unaligned windows need short cells.
@@ -63,9 +57,8 @@ type tile struct {
 // A takenIndex holds the tiles that searches have needed. Its zero value is empty.
 type takenIndex struct {
 	tiles  map[tileID]*tile
-	order  []tileID         // oldest first
-	claims []calendar.Claim // scratch
-	forgot int              // slots, since idle tiles were last dropped
+	order  []tileID // oldest first
+	forgot int      // slots, since idle tiles were last dropped
 }
 
 // A probe is the part of the index that can tell whether a resource is taken in one window.
@@ -107,6 +100,9 @@ func (x *takenIndex) probe(p *probe, w schema.Window, resources int, needed bool
 	return true
 }
 
+// Tiles counts the tiles, each of which has a word for every resource.
+func (x *takenIndex) Tiles() int { return len(x.tiles) }
+
 func (x *takenIndex) makeRoom(resources int) {
 	if x.tiles == nil {
 		x.tiles = map[tileID]*tile{}
@@ -118,33 +114,37 @@ func (x *takenIndex) makeRoom(resources int) {
 	}
 }
 
-func (p *probe) taken(n resourceNumber) bool {
+// taken reports whether a resource is known to be taken.
+func (p *probe) taken(n fleet.Number) bool {
 	return p[0].words[n]&p[0].mask|p[1].words[n]&p[1].mask != 0
 }
 
 // countTaken returns how many places at the start of ps are taken. In a full fleet this loop is
 // most of a search.
-func (p *probe) countTaken(ps places) int {
+func (p *probe) countTaken(ps fleet.Places) int {
 	first, firstMask, second, secondMask := p[0].words, p[0].mask, p[1].words, p[1].mask
 	for i := range ps {
-		if n := ps[i].resource; first[n]&firstMask|second[n]&secondMask == 0 {
+		if n := ps[i].Resource; first[n]&firstMask|second[n]&secondMask == 0 {
 			return i
 		}
 	}
 	return len(ps)
 }
 
-// learn notes the claims of a resource that a search has found taken during w, but for those of
-// self. The first time it copies all that the tiles cover, since the calendar is in the cache.
-func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, self ids.Key) {
-	limit := relearnedClaimsMax
+// toLearn returns which claims of a resource Learn should be given, once a search has found it taken during w.
+// The first time that is all which the tiles cover, since the calendar is in the cache.
+func (p *probe) toLearn(n fleet.Number, w schema.Window) (within schema.Window, limit int) {
 	if p[0].words[n]|p[1].words[n] == 0 {
-		w, limit = schema.Window{Start: p[0].id.window().Start, End: p[1].id.window().End}, learnedClaimsMax
+		return schema.Window{Start: p[0].id.window().Start, End: p[1].id.window().End}, learnedClaimsMax
 	}
-	x.claims = r.appendClaims(x.claims[:0], n, w, limit)
+	return w, relearnedClaimsMax
+}
+
+// learn notes some claims of a resource, but for those of self.
+func (p *probe) learn(n fleet.Number, claims []calendar.Claim, self ids.Key) {
 	p[0].learned++
 	p[1].learned++
-	for _, h := range x.claims {
+	for _, h := range claims {
 		if h.Booking != self {
 			p[0].words[n] |= p[0].id.touched(h.Window)
 			p[1].words[n] |= p[1].id.touched(h.Window)
@@ -153,7 +153,7 @@ func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w schema.Window, 
 }
 
 // forget must be called for every slot that stops being held.
-func (x *takenIndex) forget(slots []grant) {
+func (x *takenIndex) forget(slots []fleet.Slot) {
 	if len(x.order) == 0 {
 		return
 	}
@@ -186,9 +186,9 @@ func (x *takenIndex) dropIdle() {
 	})
 }
 
-func (x *takenIndex) clear(id tileID, g grant) {
-	if t := x.tiles[id]; t != nil && int(g.resource) < len(t.words) {
-		t.words[g.resource] &^= id.touched(g.Window)
+func (x *takenIndex) clear(id tileID, g fleet.Slot) {
+	if t := x.tiles[id]; t != nil && int(g.Resource) < len(t.words) {
+		t.words[g.Resource] &^= id.touched(g.Window)
 		t.idle++
 	}
 }

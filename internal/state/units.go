@@ -13,9 +13,9 @@ func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, 
 	incident, kind = names.LabelKey(incident), fold.Key(kind)
 	matches := map[names.Owner]bool{}
 	var claims []calendar.Claim
-	looked = len(v.fleet.members) / membersPerLook
-	for _, n := range v.fleet.byID { // their numbers may differ between views
-		if v.fleet.members[n].kindKey != kind {
+	looked = v.fleet.Len() / membersPerLook
+	for _, n := range v.fleet.ByID() { // their numbers may differ between views
+		if v.fleet.Member(n).KindKey != kind {
 			continue
 		}
 		claims = v.rows.appendClaims(claims[:0], n, w, max(limit-looked, 0))

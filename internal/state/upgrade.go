@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 )
 
@@ -169,11 +170,11 @@ func (v *view) oldOutages(k ids.Key, named string) []uint32 {
 		return words
 	}
 	through, outages := words[2], words[3:]
-	v.eachOutage(v.slotsOf(k, v.rows.record(k)), func(o outage, w *ServiceWindow) {
+	v.eachOutage(v.slotsOf(k, v.rows.record(k)), func(o fleet.Outage, w *schema.ServiceWindow) {
 		if w == nil {
 			return
 		} else if _, r := v.find(w.ID); r.is(known) && !r.is(tentative) && r.order <= through {
-			outages = append(outages, o.hash)
+			outages = append(outages, o.Hash)
 		}
 	})
 	return outages

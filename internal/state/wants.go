@@ -16,9 +16,9 @@ import (
 
 // placeOf returns the zero Point for a resource that is not in the fleet.
 func (v *view) placeOf(resource string) (at geo.Point) {
-	if n, ok := v.fleet.numbers.Find(resource); ok {
+	if n, ok := v.fleet.Find(resource); ok {
 		v.reads.place(n)
-		at = v.fleet.members[n].At
+		at = v.fleet.Member(n).At
 	}
 	return at
 }

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/names"
 )
@@ -76,8 +77,8 @@ func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 		x = &wantIndex{from: max(now, slack) - slack, buckets: make([]int32, 1), kinds: map[string]kindSet{}}
 		t.names.wants = x
 	}
-	for n := len(x.kindKeys); n < len(t.fleet.members); n++ {
-		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
+	for n := len(x.kindKeys); n < t.fleet.Len(); n++ {
+		x.kindKeys = append(x.kindKeys, t.fleet.Members()[n].KindKey)
 	}
 	var scratch schema.Want
 	for ; len(x.batches) < len(t.wants.Places()) && more > 0; more-- {
@@ -101,9 +102,9 @@ func (t *Tables) wantIndex(now schema.Minute, more int) *wantIndex {
 }
 
 // knowsKinds reports whether no resource has changed its kind.
-func (x *wantIndex) knowsKinds(f *fleet) bool {
-	n := min(len(x.kindKeys), len(f.members))
-	return slices.EqualFunc(x.kindKeys[:n], f.members[:n], func(kind string, m *member) bool { return kind == m.kindKey })
+func (x *wantIndex) knowsKinds(f *fleet.Fleet) bool {
+	n := min(len(x.kindKeys), f.Len())
+	return slices.EqualFunc(x.kindKeys[:n], f.Members()[:n], func(kind string, m *fleet.Member) bool { return kind == m.KindKey })
 }
 
 func (x *wantIndex) kindSet(kindKey string) kindSet {
@@ -145,8 +146,8 @@ func (v *view) kindAsked(s schema.Slot) (kind string, known bool) {
 		return fold.Key(s.Resource), true
 	}
 	id, _ := v.Spelling(s.Resource)
-	if n, ok := v.fleet.numbers.Find(id); ok {
-		return v.fleet.members[n].kindKey, true
+	if n, ok := v.fleet.Find(id); ok {
+		return v.fleet.Member(n).KindKey, true
 	}
 	return "", false
 }

@@ -1,4 +1,4 @@
-package state
+package fleet
 
 import (
 	"slices"
@@ -10,24 +10,23 @@ import (
 // A resource answers to every spelling of its id that has the same fold.Key. The rules add no resource
 // whose key is taken, but earlier releases did. Such twins each answer only to their exact id.
 
-// Spelling implements Reader.
-func (v *view) Spelling(name string) (id string, twins []string) {
-	if _, exact := v.fleet.numbers.Find(name); exact {
+// Spelling returns the id that a name stands for, or else the name. If the name could mean several resources, it returns those as well.
+func (f *Fleet) Spelling(name string) (id string, twins []string) {
+	if _, exact := f.numbers.Find(name); exact {
 		return name, nil
 	}
-	switch found := v.fleet.spellings[fold.Key(name)]; len(found) {
+	switch found := f.spellings[fold.Key(name)]; len(found) {
 	case 0:
 		return name, nil
 	case 1:
-		return v.fleet.members[found[0]].ID, nil
+		return f.members[found[0]].ID, nil
 	default:
-		return name, v.fleet.idsOf(found)
+		return name, f.idsOf(found)
 	}
 }
 
 // Twins returns the groups of resources in service whose ids differ only in spelling, in order.
-func (t *Tables) Twins() (groups [][]string) {
-	f := t.fleet
+func (f *Fleet) Twins() (groups [][]string) {
 	if len(f.spellings) == len(f.members) {
 		return nil
 	}
@@ -35,7 +34,7 @@ func (t *Tables) Twins() (groups [][]string) {
 		if len(found) == 1 {
 			continue
 		}
-		if found = slices.DeleteFunc(slices.Clone(found), func(n resourceNumber) bool { return !f.members[n].InService }); len(found) > 1 {
+		if found = slices.DeleteFunc(slices.Clone(found), func(n Number) bool { return !f.members[n].InService }); len(found) > 1 {
 			groups = append(groups, f.idsOf(found))
 		}
 	}
@@ -43,7 +42,7 @@ func (t *Tables) Twins() (groups [][]string) {
 	return groups
 }
 
-func (f *fleet) idsOf(numbers []resourceNumber) (ids []string) {
+func (f *Fleet) idsOf(numbers []Number) (ids []string) {
 	for _, n := range numbers {
 		ids = append(ids, f.members[n].ID)
 	}
@@ -51,13 +50,13 @@ func (f *fleet) idsOf(numbers []resourceNumber) (ids []string) {
 	return ids
 }
 
-func (f *fleet) addSpelling(n resourceNumber) {
+func (f *Fleet) addSpelling(n Number) {
 	key := fold.Key(f.members[n].ID)
 	f.spellings[key] = append(slices.Clip(f.spellings[key]), n) // other fleets may share the list
 }
 
 // removeSpelling undoes the last addSpelling.
-func (f *fleet) removeSpelling(n resourceNumber) {
+func (f *Fleet) removeSpelling(n Number) {
 	key := fold.Key(f.members[n].ID)
 	if found := f.spellings[key]; len(found) > 1 {
 		f.spellings[key] = found[:len(found)-1]
@@ -66,7 +65,8 @@ func (f *fleet) removeSpelling(n resourceNumber) {
 	}
 }
 
-func appendKeys(keys, names []string) []string {
+// AppendKeys appends the fold.Key of each name.
+func AppendKeys(keys, names []string) []string {
 	for _, name := range names {
 		keys = append(keys, fold.Key(name))
 	}
