@@ -6,6 +6,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/taken"
 )
 
 // A Lane is an overlay on which a write is decided as if on the tables below, alongside other lanes; see Round.
@@ -43,8 +44,8 @@ func (l *Lane) Open(r *Round) {
 	}
 	l.tables, l.base = *r.tables, &l.tables
 	l.tables.rows, l.tables.writes, l.tables.spare = &l.tables, nil, spare{}
-	if l.taken.forget(r.freed); r.freedUnknown || l.opened != r.number-1 {
-		l.taken = takenIndex{}
+	if l.taken.Forget(r.freed); r.freedUnknown || l.opened != r.number-1 {
+		l.taken = taken.Index{}
 	}
 	l.round, l.opened = r, r.number
 	l.kept = Guess{touches: l.kept.touches[:0], areas: l.kept.areas[:0], unknown: l.kept.unknown[:0]}
@@ -53,10 +54,10 @@ func (l *Lane) Open(r *Round) {
 
 // reset keeps what searches have learned of the tables.
 func (l *Lane) reset() {
-	l.taken.forget(l.granted)
-	taken := l.taken
+	l.taken.Forget(l.granted)
+	isTaken := l.taken
 	l.Reset()
-	l.taken, l.tentative = taken, false
+	l.taken, l.tentative = isTaken, false
 }
 
 // Begin comes before the ith write of the round is decided. If that is the first of its chain, the lane forgets what it has supposed.

@@ -80,7 +80,7 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 			o.setRecord(c.key, o.renumbered(c.key, c.record, depth))
 		case setsBooking:
 			released, granted := grants[:c.released], grants[c.released:][:c.granted]
-			o.taken.forget(released)
+			o.taken.Forget(released)
 			o.setBooking(c.key, o.renumbered(c.key, c.record, depth), released, granted)
 			grants = grants[len(released)+len(granted):]
 		case setsDeed:

@@ -110,7 +110,7 @@ func (o *Overlay) restore(had *replacement) {
 	ref := o.versions.ref(had.key)
 	if ref.number != 0 {
 		v := o.versions.at(ref.number)
-		o.taken.forget(o.grantedTo(v))
+		o.taken.Forget(o.grantedTo(v))
 		o.moveClaims(had.key, o.grantedTo(v), o.grantedTo(&had.version))
 		if *v = had.version; had.ref.number == 0 {
 			o.versions.len--

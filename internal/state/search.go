@@ -11,6 +11,7 @@ import (
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/taken"
 )
 
 // A Query asks for the resources of a kind that are in service, within reach and free.
@@ -59,7 +60,7 @@ type sweep struct {
 	reached              geo.Distance  // every nearer resource has been dealt with
 	last                 fleet.TagList // of the last candidate
 
-	probe   probe
+	probe   taken.Probe
 	indexed bool // probe is set
 	misses  int  // calendars that were not free
 	stale   int  // neighbours that were dropped from the top of the heap since it was last sifted
@@ -115,10 +116,10 @@ func (v *view) Search(q Query) *Search {
 
 func (s *Search) useIndex(needed bool) {
 	v := s.view
-	s.indexed = s.except == nil && v.taken.probe(&s.probe, s.window, v.fleet.Len(), needed)
+	s.indexed = s.except == nil && v.taken.Probe(&s.probe, s.window, v.fleet.Len(), needed)
 	if s.indexed && s.self != ids.None {
 		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
-		v.taken.forget(v.slots)
+		v.taken.Forget(v.slots)
 	}
 }
 
@@ -143,9 +144,9 @@ func (s *Search) next() (Candidate, bool) {
 			s.useIndex(true)
 		}
 		if s.indexed {
-			w, limit := s.probe.toLearn(n.resource, s.window)
+			w, limit := s.probe.ToLearn(n.resource, s.window)
 			s.claims = v.rows.appendClaims(s.claims[:0], n.resource, w, limit)
-			s.probe.learn(n.resource, s.claims, s.self)
+			s.probe.Learn(n.resource, s.claims, s.self)
 			s.steps += stepsPerCheck + len(s.claims)*stepsPerPush
 		}
 	}
@@ -175,7 +176,7 @@ func (s *Search) Breadth() int {
 func (s *Search) Work() int { return (s.steps + (s.north-s.south)/2) / stepsPerWork }
 
 func (s *Search) excludes(n fleet.Number, tags fleet.TagList) bool {
-	return s.skipped[tags] == s.number || s.indexed && s.probe.taken(n)
+	return s.skipped[tags] == s.number || s.indexed && s.probe.Has(n)
 }
 
 // widen grows the band until the top of the heap is the nearest that is left.
@@ -208,7 +209,7 @@ func (s *Search) widen() {
 func (s *Search) measure(stride fleet.Places) {
 	for i := 0; i < len(stride); i++ {
 		if s.indexed {
-			if i += s.probe.countTaken(stride[i:]); i == len(stride) {
+			if i += s.probe.CountTaken(stride[i:]); i == len(stride) {
 				return
 			}
 		}

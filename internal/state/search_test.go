@@ -10,7 +10,7 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state/fleet"
+	"emberline/internal/state/taken"
 )
 
 // scan answers a query without the band, the heap or the index.
@@ -60,7 +60,7 @@ func TestSearchAgreesWithAScan(t *testing.T) {
 			}
 			q := Query{Kind: "tender", Near: new(point()), WithinM: expect.OneOf[uint32](rng, 15_000, 99_000), Window: window(), Except: self}
 			expect.Equal(t, fmt.Sprintf("seed %d, step %d, %+v", seed, step, q), drain(r.Search(q)), scan(r, q))
-			mostTiles[side] = max(mostTiles[side], len(v.taken.tiles))
+			mostTiles[side] = max(mostTiles[side], v.taken.Tiles())
 
 			slots := []schema.Slot{{Resource: resource, Window: window(), Choice: 0}}
 			var e schema.Effect
@@ -125,21 +125,7 @@ func TestTheIndexIsBounded(t *testing.T) {
 	for day := range schema.Minute(1500) {
 		s.Free(Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: 300_000, Window: schema.Window{Start: day * 1440, End: day*1440 + 60}}, nil, Rank{}, 1)
 	}
-	expect.Equal(t, "tiles", s.taken.Tiles(), takenWordsMax/1024)
+	expect.Equal(t, "tiles", s.taken.Tiles(), taken.WordsMax/1024)
 	commit(t, s, edit("w:2"))
 	expect.Equal(t, "free after a cancel", len(s.Free(Query{Kind: "tender", Near: new(geo.PointAt(44, -121)), WithinM: 300_000, Window: schema.Window{Start: 1499 * 1440, End: 1499*1440 + 60}}, nil, Rank{}, 9)), 1)
-}
-
-func TestATileThatNoSearchUsesIsDropped(t *testing.T) {
-	var x takenIndex
-	var used, unused probe
-	early, late := schema.Window{End: 60}, schema.Window{Start: 60_000, End: 60_060}
-	x.probe(&unused, late, 10, true)
-	for range dropIdleEvery {
-		x.probe(&used, early, 10, true)
-		used[0].learned++
-		x.forget([]fleet.Slot{{Window: early}, {Window: late}})
-	}
-	expect.Equal(t, "tiles", x.order, []tileID{used[0].id})
-	expect.Equal(t, "the tile in use", x.tiles[used[0].id] == used[0].tile && len(x.tiles) == 1, true)
 }

@@ -1,4 +1,12 @@
-package state
+// Package taken remembers which resources searches have found taken, so that later searches can skip them.
+//
+// When the fleet is nearly full, a search passes thousands of resources that are taken, and a look at each
+// calendar would cost it most of a millisecond. An Index has one bit for each resource and each cell of time.
+//
+// Invariant: a set bit means that some claim overlaps the cell, and a clear bit means nothing. So the index is
+// never built, a new claim needn't touch it, and a replica that doesn't search doesn't have one. The caller
+// must only report every slot that is freed, with Forget.
+package taken
 
 import (
 	"slices"
@@ -15,8 +23,8 @@ var cellMinutes = [...]uint64{240, 15, 5, 1}
 
 const (
 	tileCells = 64
-	// takenWordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
-	takenWordsMax = 1 << 20
+	// WordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
+	WordsMax = 1 << 20
 	// dropIdleEvery is in slots that have been freed.
 	dropIdleEvery = 1024
 	// These bound the work of learning about one resource, the first time and later.
@@ -54,23 +62,23 @@ type tile struct {
 	idle    int // how many slots it has had to forget since a search last used it
 }
 
-// A takenIndex holds the tiles that searches have needed. Its zero value is empty.
-type takenIndex struct {
+// A Index holds the tiles that searches have needed. Its zero value is empty.
+type Index struct {
 	tiles  map[tileID]*tile
 	order  []tileID // oldest first
 	forgot int      // slots, since idle tiles were last dropped
 }
 
-// A probe is the part of the index that can tell whether a resource is taken in one window.
-type probe [2]struct {
+// A Probe is the part of the index that can tell whether a resource is taken in one window.
+type Probe [2]struct {
 	*tile
 	id   tileID
 	mask uint64
 }
 
-// probe finds the first two tiles of w. If they are needed it makes them. Otherwise it reports
+// Probe finds the first two tiles of w. If they are needed it makes them. Otherwise it reports
 // false unless they already tell of much of the fleet.
-func (x *takenIndex) probe(p *probe, w schema.Window, resources int, needed bool) bool {
+func (x *Index) Probe(p *Probe, w schema.Window, resources int, needed bool) bool {
 	if len(x.order) == 0 && !needed || w.Start >= w.End || w.End > schema.MinuteMax {
 		return false
 	}
@@ -101,27 +109,27 @@ func (x *takenIndex) probe(p *probe, w schema.Window, resources int, needed bool
 }
 
 // Tiles counts the tiles, each of which has a word for every resource.
-func (x *takenIndex) Tiles() int { return len(x.tiles) }
+func (x *Index) Tiles() int { return len(x.tiles) }
 
-func (x *takenIndex) makeRoom(resources int) {
+func (x *Index) makeRoom(resources int) {
 	if x.tiles == nil {
 		x.tiles = map[tileID]*tile{}
 	}
 	// A small fleet counts as a larger one, since forget may look at every tile.
-	for len(x.order) > 1 && (len(x.order)+1)*max(resources, 1024) > takenWordsMax {
+	for len(x.order) > 1 && (len(x.order)+1)*max(resources, 1024) > WordsMax {
 		delete(x.tiles, x.order[0])
 		x.order = x.order[1:]
 	}
 }
 
-// taken reports whether a resource is known to be taken.
-func (p *probe) taken(n fleet.Number) bool {
+// Has reports whether a resource is known to be taken.
+func (p *Probe) Has(n fleet.Number) bool {
 	return p[0].words[n]&p[0].mask|p[1].words[n]&p[1].mask != 0
 }
 
-// countTaken returns how many places at the start of ps are taken. In a full fleet this loop is
+// CountTaken returns how many places at the start of ps are taken. In a full fleet this loop is
 // most of a search.
-func (p *probe) countTaken(ps fleet.Places) int {
+func (p *Probe) CountTaken(ps fleet.Places) int {
 	first, firstMask, second, secondMask := p[0].words, p[0].mask, p[1].words, p[1].mask
 	for i := range ps {
 		if n := ps[i].Resource; first[n]&firstMask|second[n]&secondMask == 0 {
@@ -131,17 +139,17 @@ func (p *probe) countTaken(ps fleet.Places) int {
 	return len(ps)
 }
 
-// toLearn returns which claims of a resource Learn should be given, once a search has found it taken during w.
+// ToLearn returns which claims of a resource Learn should be given, once a search has found it taken during w.
 // The first time that is all which the tiles cover, since the calendar is in the cache.
-func (p *probe) toLearn(n fleet.Number, w schema.Window) (within schema.Window, limit int) {
+func (p *Probe) ToLearn(n fleet.Number, w schema.Window) (within schema.Window, limit int) {
 	if p[0].words[n]|p[1].words[n] == 0 {
 		return schema.Window{Start: p[0].id.window().Start, End: p[1].id.window().End}, learnedClaimsMax
 	}
 	return w, relearnedClaimsMax
 }
 
-// learn notes some claims of a resource, but for those of self.
-func (p *probe) learn(n fleet.Number, claims []calendar.Claim, self ids.Key) {
+// Learn notes some claims of a resource, but for those of self.
+func (p *Probe) Learn(n fleet.Number, claims []calendar.Claim, self ids.Key) {
 	p[0].learned++
 	p[1].learned++
 	for _, h := range claims {
@@ -152,8 +160,8 @@ func (p *probe) learn(n fleet.Number, claims []calendar.Claim, self ids.Key) {
 	}
 }
 
-// forget must be called for every slot that stops being held.
-func (x *takenIndex) forget(slots []fleet.Slot) {
+// Forget must be called for every slot that stops being held.
+func (x *Index) Forget(slots []fleet.Slot) {
 	if len(x.order) == 0 {
 		return
 	}
@@ -176,7 +184,7 @@ func (x *takenIndex) forget(slots []fleet.Slot) {
 }
 
 // dropIdle drops the tiles that have cost more to keep true than they would to learn again.
-func (x *takenIndex) dropIdle() {
+func (x *Index) dropIdle() {
 	x.forgot, x.order = 0, slices.DeleteFunc(x.order, func(id tileID) bool {
 		t := x.tiles[id]
 		if t.idle > t.learned {
@@ -186,7 +194,7 @@ func (x *takenIndex) dropIdle() {
 	})
 }
 
-func (x *takenIndex) clear(id tileID, g fleet.Slot) {
+func (x *Index) clear(id tileID, g fleet.Slot) {
 	if t := x.tiles[id]; t != nil && int(g.Resource) < len(t.words) {
 		t.words[g.Resource] &^= id.touched(g.Window)
 		t.idle++
