@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/ledger"
 )
 
 // A model follows spec/booking.md and spec/edits.md in the plainest way: maps, full scans and floating point.
@@ -97,7 +98,7 @@ func (m *model) repeat(id string, same bool, at state.Known) schema.Outcome {
 	if same {
 		return schema.Duplicate
 	}
-	if first := m.writes[id]; at.Commit != 0 && len(first.Conflicts) < state.ConflictsMax {
+	if first := m.writes[id]; at.Commit != 0 && len(first.Conflicts) < ledger.ConflictsMax {
 		first.Conflicts = append(slices.Clone(first.Conflicts), at.Commit)
 		m.writes[id] = first
 	}

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,12 +39,12 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 	x := o.labelIndex(names.ByOwner)
 	sums := make([]uint64, x.groups())
 	for v := range o.versions.all {
-		if !v.hasRow() {
+		if !v.HasRow() {
 			continue
 		}
-		sum, last := mix(uint64(v.key)<<32|uint64(v.version), uint64(v.status)<<32|uint64(v.bits&(tentative|touched))), v.key
-		if v.version != 0 {
-			last = ids.Key(v.version - 1)
+		sum, last := mix(uint64(v.key)<<32|uint64(v.Version), uint64(v.Status)<<32|uint64(v.Bits&(ledger.Tentative|ledger.Touched))), v.key
+		if v.Version != 0 {
+			last = ids.Key(v.Version - 1)
 		}
 		if o.forecast.covered[last] {
 			sum++
@@ -51,7 +52,7 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 		for _, g := range o.grantedTo(v) {
 			sum = mix(sum+uint64(g.Resource), uint64(g.Start)<<32|uint64(g.End))
 		}
-		sums[x.groupOf(v.owner).number] += sum
+		sums[x.groupOf(v.Owner).number] += sum
 	}
 	for _, p := range o.board {
 		for h := range heads(p.notices) {
@@ -96,7 +97,7 @@ func (v *view) concerned(x *labelIndex, now, before map[downtime]fleet.Outage) m
 			}
 			for _, c := range v.rows.appendClaims(nil, d.Number, d.Window, math.MaxInt) {
 				v.spend(1)
-				groups[x.groupOf(v.rows.holder(c.Booking).owner).number] = true
+				groups[x.groupOf(v.rows.holder(c.Booking).Owner).number] = true
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/tape"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,7 +31,7 @@ func (v *view) Season() Season { return v.season }
 
 func (v *view) archive(c *change, e *schema.Effect) {
 	if _, overlaid := v.rows.(*Overlay); !overlaid {
-		v.season = Season{max(v.season.Before, e.Before), uint64(v.rows.record(c.key).order), strings.Clone(c.id)}
+		v.season = Season{max(v.season.Before, e.Before), uint64(v.rows.record(c.key).Order), strings.Clone(c.id)}
 	}
 }
 
@@ -62,8 +63,8 @@ func (v *view) Forgot(id string) Likelihood { return v.forgotten.has(id) }
 // standInForForgotten gives a record to an id that a duplicate or a conflict shows to be taken. Its
 // commit is not known, so it gets that of the base, where the log has another id.
 func (t *Tables) standInForForgotten(c *change) {
-	if c.Outcome.Repeats() && !c.IsForeign() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
-		t.setRecord(c.key, record{order: uint32(t.Base()), bits: known})
+	if c.Outcome.Repeats() && !c.IsForeign() && !t.record(c.key).Is(ledger.Known) && t.Forgot(c.id) != No {
+		t.setRecord(c.key, ledger.Record{Order: uint32(t.Base()), Bits: ledger.Known})
 	}
 }
 

@@ -6,14 +6,15 @@ import (
 	"testing"
 
 	"emberline/internal/expect"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/spill"
 )
 
 func TestSpillingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 	const flood = 6000
 	deadInMemory := func(tables *Tables) (n int) {
-		for _, r := range tables.ledger.inMemory {
-			if r.isDead() {
+		for _, r := range tables.ledger.InMemory {
+			if r.IsDead() {
 				n++
 			}
 		}
@@ -26,7 +27,7 @@ func TestSpillingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
 	}
 	for name, end := range map[string]func(*churn){
 		"in a flood without end": func(c *churn) {
-			c.commits += putOffMax
+			c.commits += ledger.PutOffMax
 			c.run(t, 1, 1)
 			for range 4 {
 				c.tables.PaceSpilling(true)

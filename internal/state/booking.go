@@ -9,6 +9,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -22,7 +23,7 @@ func or(text, usual string) string {
 
 // checkRow returns an error if a changed row can't be true of this state.
 func (v *view) checkRow(c *change, e *schema.Effect) error {
-	if c.booking != c.key && !v.rows.record(c.booking).hasRow() && v.Forgot(e.Booking) == No {
+	if c.booking != c.key && !v.rows.record(c.booking).HasRow() && v.Forgot(e.Booking) == No {
 		return fmt.Errorf("state: there is no booking %q", e.Booking)
 	}
 	return v.checkFree(c, e)
@@ -53,16 +54,16 @@ func (v *view) putBooking(c *change, e *schema.Effect) {
 		return // and its record may be in the spill file
 	}
 	r := v.rows.record(c.booking)
-	lacked := !r.hasRow() && e.Made != 0
+	lacked := !r.HasRow() && e.Made != 0
 	if lacked {
-		r.order, r.bits = e.Made, r.bits&contested|known
+		r.Order, r.Bits = e.Made, r.Bits&ledger.Contested|ledger.Known
 	}
 	if e.Changed {
 		had := v.slotsOf(c.booking, r)
 		// If an edit leaves a booking only time that it had, the version in the edit's own record names the write which took that time.
-		if r.status == schema.StatusActive && e.Status == schema.StatusActive && !c.Old && fleet.IsWithin(c.grants, had) {
+		if r.Status == schema.StatusActive && e.Status == schema.StatusActive && !c.Old && fleet.IsWithin(c.grants, had) {
 			edit := v.rows.record(c.key)
-			edit.setVersion(v.taker(c.booking, r))
+			edit.SetVersion(v.taker(c.booking, r))
 			v.rows.setRecord(c.key, edit)
 		}
 		v.replaceRow(c, e, r, had)
@@ -74,72 +75,61 @@ func (v *view) putBooking(c *change, e *schema.Effect) {
 }
 
 // taker returns the last write that gave an active booking time which it did not have.
-func (v *view) taker(k ids.Key, r record) ids.Key {
-	if r.version == 0 {
+func (v *view) taker(k ids.Key, r ledger.Record) ids.Key {
+	if r.Version == 0 {
 		return k
-	} else if edit := v.rows.record(ids.Key(r.version - 1)); edit.version != 0 {
-		return ids.Key(edit.version - 1)
+	} else if edit := v.rows.record(ids.Key(r.Version - 1)); edit.Version != 0 {
+		return ids.Key(edit.Version - 1)
 	}
-	return ids.Key(r.version - 1)
+	return ids.Key(r.Version - 1)
 }
 
 // TakenBy implements Reader.
 func (v *view) TakenBy(booking string) string {
-	if k, r := v.find(booking); r.status == schema.StatusActive {
+	if k, r := v.find(booking); r.Status == schema.StatusActive {
 		return v.names.ids.ID(v.taker(k, r))
 	}
 	return booking
 }
 
 // setRow gives a record the row of an effect.
-func (v *view) setRow(c *change, e *schema.Effect, r record) {
+func (v *view) setRow(c *change, e *schema.Effect, r ledger.Record) {
 	v.replaceRow(c, e, r, v.slotsOf(c.booking, r))
 }
 
 // replaceRow is setRow, given the slots that the booking has.
-func (v *view) replaceRow(c *change, e *schema.Effect, r record, had []fleet.Slot) {
+func (v *view) replaceRow(c *change, e *schema.Effect, r ledger.Record, had []fleet.Slot) {
 	labels := v.names.owners.Label(names.Labels{Labels: schema.Labels{Owner: or(e.Owner, c.By), Crew: e.Crew, Incident: e.Incident}, Maker: e.Maker, Noted: e.Noted})
-	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
+	if r.SetRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.Is(ledger.Cancelled) {
 		v.dropOrder(c.booking)
 	}
 	if e.Known {
-		r.source, r.seq = v.names.sources.Intern(names.Source{Stream: c.Stream, Credentials: c.Given}), uint32(c.Seq)
+		r.Source, r.Seq = v.names.sources.Intern(names.Source{Stream: c.Stream, Credentials: c.Given}), uint32(c.Seq)
 		v.dropNotice(c.booking, or(e.Owner, c.By))
 	}
 	v.rebook(c.booking, or(e.Booking, c.id), r, had, c.grants)
-	if v.setRequest(c, e); r.isLostPart() {
+	if v.setRequest(c, e); r.IsLostPart() {
 		v.noteLostPart(c.booking)
-	}
-}
-
-// setRow gives the record of k the labels, the status and the version of a row, and no open answer.
-func (r *record) setRow(labels names.Owner, status schema.Status, k, version ids.Key) {
-	r.owner, r.status, r.version, r.source, r.seq = labels, status, 0, 0, 0
-	if r.bits &^= cancelled; status.HasEnded() {
-		r.bits |= cancelled
-	}
-	if version != k {
-		r.setVersion(version)
 	}
 }
 
 // Row implements Reader.
 func (v *view) Row(id string) (schema.Row, bool) {
 	k, r := v.find(id)
-	if !r.hasRow() {
+	if !r.HasRow() {
 		return schema.Row{}, false
 	}
 	return v.rowOf(id, k, r), true
 }
 
-func (v *view) rowOf(id string, k ids.Key, r record) schema.Row {
-	l := v.names.owners.Unpack(r.owner)
-	row := schema.Row{ID: id, Labels: l.Labels, By: cmp.Or(l.Maker, l.Owner), Noted: cmp.Or(l.Noted, id), Status: r.status, Version: id, Slots: v.export(v.slotsOf(k, r)), Made: 0, Request: strings.Clone(v.rows.extra(requests, k))}
-	if !r.is(tentative) && uint64(r.order) <= v.season.Commit {
-		row.Made = r.order
+func (v *view) rowOf(id string, k ids.Key, r ledger.Record) schema.Row {
+	l := v.names.owners.Unpack(r.Owner)
+	row := schema.Row{ID: id, Labels: l.Labels, By: cmp.Or(l.Maker, l.Owner), Noted: cmp.Or(l.Noted, id), Status: r.Status, Version: id, Slots: v.export(v.slotsOf(k, r)), Made: 0, Request: strings.Clone(v.rows.extra(ledger.Requests, k))}
+	if !r.Is(ledger.Tentative) && uint64(r.Order) <= v.season.Commit {
+		row.Made = r.Order
 	}
-	if r.version != 0 {
-		row.Version = v.names.ids.ID(ids.Key(r.version - 1))
+	if r.Version != 0 {
+		row.Version = v.names.ids.ID(ids.Key(r.Version - 1))
 	}
 	return row
 }

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -89,10 +90,10 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 
 func (s *bookingSearch) considerClaim(n fleet.Number, c calendar.Claim) {
 	r := s.rows.holder(c.Booking)
-	if !s.selection.has(r.owner) {
+	if !s.selection.has(r.Owner) {
 		return
 	}
-	if r.is(several) {
+	if r.Is(ledger.Several) {
 		if first, _ := s.firstInWindow(c.Booking, r); first.Resource != n || first.Start != c.Start {
 			return
 		}
@@ -101,15 +102,15 @@ func (s *bookingSearch) considerClaim(n fleet.Number, c calendar.Claim) {
 }
 
 // among looks at some active bookings. Most are ruled out by their records alone.
-func (s *bookingSearch) among(holders iter.Seq2[ids.Key, record]) {
+func (s *bookingSearch) among(holders iter.Seq2[ids.Key, ledger.Record]) {
 	for k, r := range holders {
-		only := r.firstSlot()
+		only := r.FirstSlot()
 		switch {
-		case r.is(several):
-		case only.start >= s.End || !s.lengths.mayReach(only, s.Start) || !s.list.wants(s.rank(k, r, only.start)) || !s.counts(only.resource):
+		case r.Is(ledger.Several):
+		case only.Start >= s.End || !s.lengths.mayReach(only, s.Start) || !s.list.wants(s.rank(k, r, only.Start)) || !s.counts(only.Resource):
 			continue
-		case only.start >= s.Start:
-			s.list.add(s.rank(k, r, only.start), k)
+		case only.Start >= s.Start:
+			s.list.add(s.rank(k, r, only.Start), k)
 			continue
 		}
 		s.spend(workPerRow)
@@ -120,7 +121,7 @@ func (s *bookingSearch) among(holders iter.Seq2[ids.Key, record]) {
 }
 
 // firstInWindow returns the slot whose place a booking takes in the list.
-func (s *bookingSearch) firstInWindow(k ids.Key, r record) (first fleet.Slot, ok bool) {
+func (s *bookingSearch) firstInWindow(k ids.Key, r ledger.Record) (first fleet.Slot, ok bool) {
 	for _, g := range s.slotsOf(k, r) {
 		if s.counts(g.Resource) && g.Overlaps(s.Window) && (!ok || g.Start < first.Start || g.Start == first.Start && g.Resource < first.Resource) {
 			first, ok = g, true
@@ -134,11 +135,11 @@ const steadyFinal = 1 << 32
 
 // rank orders a steady list by the commits that made the bookings. Those that have none yet come first, so a booking
 // can only move ahead of a reader, and never behind.
-func (s *bookingSearch) rank(k ids.Key, r record, start schema.Minute) uint64 {
+func (s *bookingSearch) rank(k ids.Key, r ledger.Record, start schema.Minute) uint64 {
 	if !s.Steady {
 		return uint64(start)
-	} else if r.is(known) && !r.is(tentative) {
-		return steadyFinal + uint64(r.order)
+	} else if r.Is(ledger.Known) && !r.Is(ledger.Tentative) {
+		return steadyFinal + uint64(r.Order)
 	}
 	return xxhash.Sum64String(s.names.ids.ID(k)) >> 32
 }
@@ -153,7 +154,7 @@ func (s *bookingSearch) orders() (from, to uint32) {
 }
 
 // slotsOf returns the slots of k in scratch space.
-func (v *view) slotsOf(k ids.Key, r record) []fleet.Slot {
+func (v *view) slotsOf(k ids.Key, r ledger.Record) []fleet.Slot {
 	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
 	return v.slots
 }

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 
 	"github.com/cespare/xxhash/v2"
@@ -115,18 +116,18 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 			}
 		}
 	}
-	v.eachStranded(owners, f.Window, func(k ids.Key, r record, span schema.Window, slots []fleet.Slot) {
-		name, changed := v.names.owners.Name(r.owner), false
+	v.eachStranded(owners, f.Window, func(k ids.Key, r ledger.Record, span schema.Window, slots []fleet.Slot) {
+		name, changed := v.names.owners.Name(r.Owner), false
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.Name(h.owner) == name
 		}
 		if !changed && v.Base() != 0 && span.End <= v.Season().Before {
 			return // a result may have brought its row back, but not what its owner has acknowledged
 		}
-		if changed || v.rows.extra(acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
+		if changed || v.rows.extra(ledger.Acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
 			out := v.outageOf(slots)
-			c := finding{key: k, owner: r.owner, tentative: out.Tentative || v.outageIsMixed(k, out)}
-			if note(c, uint64(out.Hash)<<32|uint64(r.version)<<1); !changed {
+			c := finding{key: k, owner: r.Owner, tentative: out.Tentative || v.outageIsMixed(k, out)}
+			if note(c, uint64(out.Hash)<<32|uint64(r.Version)<<1); !changed {
 				add(c, schema.OutOfService, span)
 			}
 		}
@@ -155,10 +156,10 @@ func (v *view) cannotDescribe(c finding) bool {
 		return false
 	}
 	r := v.rows.record(c.key)
-	lacks := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
-	if r.hasRow() {
-		lacks = c.tentative && v.names.owners.Name(r.owner) != v.names.owners.Name(c.owner) &&
-			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && fleet.EndOf(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
+	lacks := !r.Is(ledger.Known) || r.Is(ledger.Tentative) || uint64(r.Order) == v.Base()
+	if r.HasRow() {
+		lacks = c.tentative && v.names.owners.Name(r.Owner) != v.names.owners.Name(c.owner) &&
+			r.Is(ledger.Known) && !r.Is(ledger.Tentative) && uint64(r.Order) <= v.Base() && fleet.EndOf(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
 	return lacks && v.Forgot(v.names.ids.ID(c.key)) != No
 }
@@ -175,10 +176,10 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r record, span schema.Window, slots []fleet.Slot)) {
+func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r ledger.Record, span schema.Window, slots []fleet.Slot)) {
 	if len(owners) > 0 && owners[0].bookings.count <= claimCost*v.fleet.Len() {
 		for k, r := range v.holdersIn(owners) {
-			if !r.is(several) && !v.fleet.Member(r.firstSlot().resource).DownDuring(schema.Window{Start: r.start, End: schema.MinuteMax}) {
+			if !r.Is(ledger.Several) && !v.fleet.Member(r.FirstSlot().Resource).DownDuring(schema.Window{Start: r.Start, End: schema.MinuteMax}) {
 				continue
 			}
 			stranded := func(g fleet.Slot) bool { return g.Overlaps(within) && v.fleet.Member(g.Resource).DownDuring(g.Window) }
@@ -198,13 +199,13 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 			}
 			// A booking is met more than once if it has several slots, or its slot is in several downtimes.
 			r, m := v.rows.record(c.Booking), v.fleet.Member(n)
-			if !owners.has(r.owner) || seen[c.Booking] {
+			if !owners.has(r.Owner) || seen[c.Booking] {
 				continue
-			} else if r.is(several) || len(m.Windows) > 0 {
+			} else if r.Is(ledger.Several) || len(m.Windows) > 0 {
 				seen[c.Booking] = true
 			}
 			slots := append(one[:0], fleet.Slot{Window: c.Window, Resource: n})
-			if r.is(several) {
+			if r.Is(ledger.Several) {
 				slots = v.slotsOf(c.Booking, r)
 			}
 			f(c.Booking, r, fleet.SpanOf(slots), slots)
@@ -253,8 +254,8 @@ func (v *view) spell(found finding) Change {
 		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
-		c.OutOfService, c.Tentative = out.Hash != 0, c.Tentative || r.is(touched) || out.Tentative || out.Hash != 0 && v.outageIsMixed(k, out)
-	} else if r := v.rows.record(k); c.Kind == schema.Lost && c.Cause.AboutSlots() && r.isDead() && r.status == 0 {
+		c.OutOfService, c.Tentative = out.Hash != 0, c.Tentative || r.Is(ledger.Touched) || out.Tentative || out.Hash != 0 && v.outageIsMixed(k, out)
+	} else if r := v.rows.record(k); c.Kind == schema.Lost && c.Cause.AboutSlots() && r.IsDead() && r.Status == 0 {
 		c.Request = c.Booking // a book that an earlier release rejected has no row
 	}
 	if c.Was = n.Was(c.Now); len(c.Was)+len(c.Now) == 0 {
@@ -287,7 +288,7 @@ func (v *view) blame(found finding, c *Change) string {
 			}
 			for _, other := range v.rows.appendClaims(nil, n, s.Window, 2*schema.SlotsMax+1) {
 				if other.Booking != found.key && (found.refill == nil || other.Booking != found.refill.by) {
-					return v.names.owners.Name(v.rows.record(other.Booking).owner)
+					return v.names.owners.Name(v.rows.record(other.Booking).Owner)
 				}
 			}
 		case c.Cause == schema.CauseOutOfService:

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 	"emberline/internal/state/tape"
@@ -37,7 +37,6 @@ func LoadCheckpoint(in *io.LimitedReader, spilling spill.Policy) (*Tables, error
 	if transferTables(t, s); !t.Done() {
 		return nil, errCheckpoint
 	}
-	s.ledger.beginSweep() // in case it was taken in a flood
 	return s, nil
 }
 
@@ -54,7 +53,7 @@ func transferTables(t *tape.Tape, s *Tables) {
 	tape.Word(t, &s.level)
 	transferSeason(t, s)
 	ids.Transfer(t, s.names.ids)
-	transferLedger(t, &s.ledger)
+	ledger.Transfer(t, &s.ledger)
 	names.TransferOwners(t, s.names.owners)
 	transferRevocations(t, &s.revoked)
 	transferPassed(t, s.passed)
@@ -80,50 +79,6 @@ func transferTables(t *tape.Tape, s *Tables) {
 	transferHolds(t, s)
 	transferEntries(t, s)
 	t.Long(&s.sum) // last, since loading those adds to it
-}
-
-func transferLedger(t *tape.Tape, l *ledger) {
-	transferArena(t, &l.arena)
-	tape.Word(t, &l.unmoved)
-	tape.List(t, &l.pages, func(p *ledgerPage) {
-		tape.Word(t, &p.rows)
-		tape.Word(t, &p.spilled)
-		tape.Word(t, &p.noticed)
-	})
-	tape.List(t, &l.chunks, func(c *chunk) {
-		tape.Word(t, &c.order)
-		tape.Word(t, &c.start)
-		tape.Word(t, &c.earliest)
-		tape.Word(t, &c.latest)
-		tape.Word(t, &c.dead)
-		tape.Word(t, &c.spilled)
-		tape.Word(t, &c.wide)
-		transferBatches(t, c, l.File)
-	})
-	long := slices.SortedFunc(maps.Keys(l.apart), func(a, b partKey) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind)) })
-	tape.List(t, &long, func(at *partKey) {
-		part := l.apart[*at]
-		tape.Word(t, &at.key)
-		tape.Word(t, &at.kind)
-		if t.Text(&part); t.Loading() {
-			l.keepApart(*at, &part)
-		}
-	})
-}
-
-// transferBatches passes what a chunk has in the spill file, the oldest first. Loading gives it new places.
-func transferBatches(t *tape.Tape, c *chunk, spillFile spill.File) {
-	var batches []string
-	for place := c.lastBatch; place != 0; {
-		var records string
-		place, records = getBatch(spillFile, place)
-		batches = slices.Insert(batches, 0, records)
-	}
-	tape.List(t, &batches, func(records *string) {
-		if t.Text(records); t.Loading() && !t.Failed() {
-			c.lastBatch = putBatch(spillFile, c.lastBatch, []byte(*records))
-		}
-	})
 }
 
 func transferRevocations(t *tape.Tape, rs *schema.Revocations) {

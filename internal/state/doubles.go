@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -58,9 +59,9 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 	}
 	d.lengths = v.slotLengths()
 	for k := range keys.clone().all {
-		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).owner) {
+		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).Owner) {
 			v.spend(2 * workPerRow)
-			d.add(k, v.names.owners.Labels(v.rows.holder(k).owner))
+			d.add(k, v.names.owners.Labels(v.rows.holder(k).Owner))
 		}
 	}
 	return d
@@ -69,13 +70,13 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 // isNumbered reports whether a booking is active, was given a number, and may have time to come.
 func (d *Doubles) isNumbered(k ids.Key) bool {
 	r := d.v.rows.holder(k)
-	mayBeToCome := r.is(active) && (r.is(several) || d.lengths.mayReach(r.firstSlot(), d.future.Start))
-	return mayBeToCome && r.status == schema.StatusActive && d.v.rows.extra(requests, k) != ""
+	mayBeToCome := r.Is(ledger.Active) && (r.Is(ledger.Several) || d.lengths.mayReach(r.FirstSlot(), d.future.Start))
+	return mayBeToCome && r.Status == schema.StatusActive && d.v.rows.extra(ledger.Requests, k) != ""
 }
 
 func (d *Doubles) numberOf(k ids.Key) string { return schema.Undoubled(d.v.numberOf(k)) }
 
-func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.Name(d.v.rows.holder(k).owner) }
+func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.Name(d.v.rows.holder(k).Owner) }
 
 func (d *Doubles) add(k ids.Key, l schema.Labels) {
 	number := d.numberOf(k)
@@ -101,7 +102,7 @@ func (d *Doubles) add(k ids.Key, l schema.Labels) {
 func (d *Doubles) named(owner, number string) ids.Key {
 	for _, id := range idsSpeltLike(number) {
 		k := d.v.keyOf(id)
-		if r := d.v.rows.holder(k); r.is(active) && r.status == schema.StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
+		if r := d.v.rows.holder(k); r.Is(ledger.Active) && r.Status == schema.StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(ledger.Requests, k) == "" {
 			return k
 		}
 	}
@@ -179,7 +180,7 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 
 func (d *Doubles) selects(f UnfilledFilter, k ids.Key) bool {
 	r := d.v.rows.holder(k)
-	l := d.v.names.owners.Labels(r.owner)
+	l := d.v.names.owners.Labels(r.Owner)
 	has := func(kind names.LabelKind) bool {
 		return names.KeyOf(f.Labels, kind) == "" || names.KeyOf(f.Labels, kind) == names.KeyOf(l, kind)
 	}

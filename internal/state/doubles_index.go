@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -35,9 +36,9 @@ func (x *numberIndex) note(k ids.Key, o names.Owner) {
 
 // addRows notes the bookings that some tables had before the index was begun.
 func (x *numberIndex) addRows(t *Tables) {
-	for k := range t.ownNumbered {
-		if r := t.holder(k); r.is(active) {
-			x.file(&t.view, k, r.owner)
+	for k := range t.ledger.WithPart(ledger.Requests, func() { t.spend(workPerPage * workPerRow) }) {
+		if r := t.holder(k); r.Is(ledger.Active) {
+			x.file(&t.view, k, r.Owner)
 			t.spend(2 * workPerRow)
 		}
 	}
@@ -57,7 +58,7 @@ func (v *view) numberIndex() *numberIndex {
 	}
 	// Other readers may take some meanwhile. They move only the last, which this one has passed.
 	for i := len(x.unfiled) - 1; i >= 0; i = min(i, len(x.unfiled)) - 1 {
-		if noted := x.unfiled[i]; committed.rows.record(noted.Key).isBooking() { // or else these tables are older than its commit
+		if noted := x.unfiled[i]; committed.rows.record(noted.Key).IsBooking() { // or else these tables are older than its commit
 			x.file(committed, noted.Key, noted.Owner)
 			x.unfiled[i] = x.unfiled[len(x.unfiled)-1]
 			x.unfiled = x.unfiled[:len(x.unfiled)-1]
@@ -66,7 +67,7 @@ func (v *view) numberIndex() *numberIndex {
 	}
 	if o, overlaid := v.rows.(*Overlay); overlaid {
 		for k, r := range o.ownHolders(anyOrder) {
-			x.file(v, k, r.owner)
+			x.file(v, k, r.Owner)
 			v.spend(workPerRow)
 		}
 	}
@@ -78,7 +79,7 @@ func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {
 	number := schema.Undoubled(given)
 	hash := uint32(ownedNumber(v.names.owners.Name(o), number))
 	first, known := x.first[hash]
-	if v.rows.extra(requests, k) == "" { // its id matters only as another's number
+	if v.rows.extra(ledger.Requests, k) == "" { // its id matters only as another's number
 		if known {
 			x.suspects.add(first)
 		}
@@ -92,7 +93,7 @@ func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {
 		suspect = true
 	}
 	for _, id := range idsSpeltLike(number) {
-		suspect = suspect || v.rows.record(v.keyOf(id)).isBooking()
+		suspect = suspect || v.rows.record(v.keyOf(id)).IsBooking()
 	}
 	if suspect {
 		x.suspects.add(k)

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A result that comes ahead of the log was computed for another state than the view's. Each of the two has answers
@@ -35,8 +36,8 @@ func (o *Overlay) partyOf(k ids.Key, name string) party {
 func (o *Overlay) addParties(c *change, k ids.Key, row *schema.Effect) []party {
 	from, owner := len(o.parties), cmp.Or(row.Owner, c.By)
 	o.parties = append(o.parties, o.partyOf(k, owner))
-	if r := o.record(k); r.hasRow() && o.names.owners.Name(r.owner) != owner {
-		o.parties = append(o.parties, o.partyOf(k, o.names.owners.Name(r.owner)))
+	if r := o.record(k); r.HasRow() && o.names.owners.Name(r.Owner) != owner {
+		o.parties = append(o.parties, o.partyOf(k, o.names.owners.Name(r.Owner)))
 	}
 	for i := from; i < len(o.parties); i++ {
 		o.parties[i].row = row
@@ -71,7 +72,7 @@ func (o *Overlay) mergeNotice(c *change, e *schema.Effect) {
 	if o.tentative = was; !p.isStatedBy(c) {
 		o.list(&p, o.merge(c, &p, o.notice(k, name)))
 	}
-	if e.Notice.Kind == schema.Early && o.record(k).is(known) { // the view has a write under that id, which the result has not met
+	if e.Notice.Kind == schema.Early && o.record(k).Is(ledger.Known) { // the view has a write under that id, which the result has not met
 		o.tentative = true
 		o.wake(&change{key: k})
 		o.tentative = was

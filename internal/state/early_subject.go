@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -15,16 +16,18 @@ import (
 type deed struct{ copy, subject uint32 }
 
 // tookEffect reports whether the record is that of a tentative write which was not rejected, and is no book.
-func (r record) tookEffect() bool { return r.is(tentative) && !r.hasRow() && r.owner == names.Anybody }
+func tookEffect(r ledger.Record) bool {
+	return r.Is(ledger.Tentative) && !r.HasRow() && r.Owner == names.Anybody
+}
 
 // takesBack reports whether a result states what a tentative write under its id may have changed, given that one's record.
-func (o *Overlay) takesBack(c *change, own record) bool {
-	statesRow := func(e schema.Effect) bool { return e.Kind == schema.PutBooking && (e.Booking == "") == own.hasRow() }
+func (o *Overlay) takesBack(c *change, own ledger.Record) bool {
+	statesRow := func(e schema.Effect) bool { return e.Kind == schema.PutBooking && (e.Booking == "") == own.HasRow() }
 	switch {
-	case own.hasRow():
+	case own.HasRow():
 		diverted := o.version(c.key).deed.subject
 		return slices.ContainsFunc(c.Effects, statesRow) && (diverted == 0 || diverted == c.diverted())
-	case !own.tookEffect():
+	case !tookEffect(own):
 		return true
 	}
 	did := o.version(c.key).deed
@@ -41,7 +44,7 @@ func (o *Overlay) noteDeed(c *change) {
 	switch {
 	case v == nil:
 		return
-	case v.hasRow():
+	case v.HasRow():
 		v.deed.subject = c.diverted()
 	case len(c.Effects) > 0 && c.Effects[0].Kind == schema.AddRevocation:
 		v.deed.subject = c.subject() // only its id says whether it is tentative, and a thief can sign two writes under one name

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A booking's record has only the commit of its book. For its history, the tables list the booking and the commit
@@ -53,8 +54,8 @@ func (o *Overlay) History(id string) []uint64 { return o.base.History(id) }
 // History implements Reader.
 func (t *Tables) History(id string) (commits []uint64) {
 	k, r := t.find(id)
-	if r.is(known) {
-		commits = append(commits, uint64(r.order))
+	if r.Is(ledger.Known) {
+		commits = append(commits, uint64(r.Order))
 	}
 	search := func(batch string) {
 		for in := schema.ReadRow(batch); in.Rest() != ""; {

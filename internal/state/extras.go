@@ -1,43 +1,30 @@
 package state
 
 import (
-	"iter"
-
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
-// An extraKind is a short row that some keys have, and of which an overlay only keeps a copy.
-type extraKind uint8
+// An extra is a part of an entry of which an overlay only keeps a copy. These have their own files:
+// Orders in order.go, Acknowledged in outage.go, Reaches in reach.go, Requests in requests.go,
+// Reports in sighting.go and told.go, Needs in request_row.go, and LostParts in lost_part.go.
 
-const (
-	orders       extraKind = iota // see order.go
-	acknowledged                  // see outage.go
-	reaches                       // see reach.go
-	requests                      // see requests.go
-	reports                       // of a resource (sighting.go) or of a booking (told.go)
-	needs                         // see request_row.go
-	lostParts                     // see lost_part.go
-	extraKinds
-
-	// extrasInBase is how many kinds a base has among its records. Earlier releases read those.
-	extrasInBase = needs
-)
-
-func (kind extraKind) part() partKind { return firstExtra + partKind(kind) }
+// extrasInBase are those that a base has among its records. Earlier releases read them.
+var extrasInBase = [...]ledger.PartKind{ledger.Orders, ledger.Acknowledged, ledger.Reaches, ledger.Requests, ledger.Reports}
 
 type extraKey struct {
-	kind extraKind
+	kind ledger.PartKind
 	ids.Key
 }
 
-func (t *Tables) extra(kind extraKind, k ids.Key) string { return t.ledger.part(k, kind.part()) }
+func (t *Tables) extra(kind ledger.PartKind, k ids.Key) string { return t.ledger.Part(k, kind) }
 
-func (t *Tables) setExtra(kind extraKind, k ids.Key, row []byte) {
+func (t *Tables) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
 	t.writes.key(k)
-	t.ledger.setPart(k, kind.part(), row)
+	t.ledger.SetPart(k, kind, row)
 }
 
-func (o *Overlay) extra(kind extraKind, k ids.Key) string {
+func (o *Overlay) extra(kind ledger.PartKind, k ids.Key) string {
 	o.reads.key(k)
 	if row, ok := o.extras[extraKey{kind, k}]; ok {
 		return row
@@ -45,7 +32,7 @@ func (o *Overlay) extra(kind extraKind, k ids.Key) string {
 	return o.base.extra(kind, k)
 }
 
-func (o *Overlay) setExtra(kind extraKind, k ids.Key, row []byte) {
+func (o *Overlay) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
 	text := string(row)
 	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
 	setUndoably(o, &o.extras, extraKey{kind, k}, text)
@@ -62,15 +49,4 @@ func setUndoably[K comparable, V any](o *Overlay, m *map[K]V, k K, value V) {
 		o.onUndo(func() { delete(*m, k) })
 	}
 	(*m)[k] = value
-}
-
-// allExtras yields those of one kind, in the order of their keys.
-func (t *Tables) allExtras(kind extraKind) iter.Seq2[ids.Key, string] {
-	return func(yield func(ids.Key, string) bool) {
-		for k := range ids.Key(len(t.ledger.pages) * ids.PageSize) {
-			if row := t.extra(kind, k); row != "" && !yield(k, row) {
-				return
-			}
-		}
-	}
 }

@@ -5,10 +5,11 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
+	"emberline/internal/state/ledger"
 )
 
 // FleetMax is the most resources in a fleet. A put of one more is rejected.
-const FleetMax = 1 << (32 - flagBits - choiceBits)
+const FleetMax = ledger.ResourcesMax
 
 var noMember fleet.Member
 

@@ -27,7 +27,7 @@ func (f *follower) packNotice(s *followStep, in *schema.RowReader) {
 	}
 	// Three empty labels say that it is the author's. Then come the kind and the cause, and mostly three more empty fields.
 	const labels, byAskedAwaited = 0xff_ffff, 0xff_ffff << 40
-	start, asked := little.Uint64([]byte(in.Rest()[:8])), schema.Window{}
+	start, asked := binary.LittleEndian.Uint64([]byte(in.Rest()[:8])), schema.Window{}
 	kind, from := schema.ChangeKind(start>>24), in.Offset()+4
 	if in.Seek(in.Offset() + 8); start&byAskedAwaited != 0 {
 		in.Seek(from + 1)
@@ -83,7 +83,7 @@ func (f *follower) packNotice(s *followStep, in *schema.RowReader) {
 	in.Require(in.Byte() == 0) // no outage is acknowledged
 	h := noticeHead{owner: u.labels, kind: kind}
 	if kind.IsChange() {
-		h.span, b = changeSpan(was.Joined(now), asked, count, lasts), little.AppendUint32(b, hashGrants(u.grants))
+		h.span, b = changeSpan(was.Joined(now), asked, count, lasts), binary.LittleEndian.AppendUint32(b, hashGrants(u.grants))
 	}
 	head, at := h.begin(p.row[:0])
 	p.row, p.body = schema.EndText(append(head, b...), at), b

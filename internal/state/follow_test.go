@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 )
 
 // A follower has a decoder of its own. It must take a result just as applyText does, or refuse it, whichever byte is altered.
@@ -49,8 +50,8 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 			row, _ := s.Row(id)
 			known, _ := s.Lookup(id)
 			k, r := s.find(id)
-			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r),
-				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(requests, s.keyOf(string(schema.AppendRequestName(nil, "", row.Request)))))
+			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(ledger.Orders, k), s.reach(k, r),
+				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(ledger.Requests, s.keyOf(string(schema.AppendRequestName(nil, "", row.Request)))))
 			for h := range heads(s.notices(k)) {
 				all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 			}

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -33,7 +34,7 @@ type usualCommit struct {
 	want              schema.Want
 
 	// Scratch space.
-	entry                entry
+	entry                ledger.Entry
 	had                  []fleet.Slot
 	slots                []schema.Slot
 	spelled              []schema.Line
@@ -43,13 +44,13 @@ type usualCommit struct {
 // applyUsual reports false if it has left the commit alone.
 func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	u, l := &f.usual, &f.ledger
-	if s.Row&schema.RowChanged == 0 || s.Outcome >= schema.Duplicate || !l.isBlank(s.own) || !f.readUsual(s, commit) {
+	if s.Row&schema.RowChanged == 0 || s.Outcome >= schema.Duplicate || !l.IsBlank(s.own) || !f.readUsual(s, commit) {
 		return false
 	}
 	e, status := &u.entry, schema.Status(s.Row&schema.StatusFlags)
-	own := record{order: uint32(commit), bits: known}
-	if e.reset(); u.booking == "" {
-		e.record = own
+	own := ledger.Record{Order: uint32(commit), Bits: ledger.Known}
+	if e.Reset(); u.booking == "" {
+		e.Record = own
 	} else if own = f.ownRecord(own, s.Outcome, s.Cause, u.by); status == schema.StatusRefused || !f.loadUsual(s.key, e) {
 		return false
 	}
@@ -57,41 +58,41 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		return false
 	}
 
-	r := e.record
-	u.had = f.appendHeld(u.had[:0], r, e.parts[furtherSlots])
-	if r.status == schema.StatusActive && status == schema.StatusActive && fleet.IsWithin(u.grants, u.had) {
-		own.setVersion(f.taker(s.key, r))
+	r := e.Record
+	u.had = f.appendHeld(u.had[:0], r, e.Part(ledger.FurtherSlots))
+	if r.Status == schema.StatusActive && status == schema.StatusActive && fleet.IsWithin(u.grants, u.had) {
+		own.SetVersion(f.taker(s.key, r))
 	}
-	r.setRow(u.labels, status, s.key, s.own)
-	notices := e.parts[noticeList]
+	r.SetRow(u.labels, status, s.key, s.own)
+	notices := e.Part(ledger.Notices)
 	if s.Row&schema.RowKnown != 0 {
-		r.source, r.seq, notices = u.source, uint32(s.Seq), ""
+		r.Source, r.Seq, notices = u.source, uint32(s.Seq), ""
 	}
 	if len(u.notice.row) > 0 {
 		notices = mem.Frozen(u.notice.row)
 	}
 	f.countSlots(or(u.booking, u.id), u.had, u.grants)
 	if f.moveClaims(e, s.key, r, u.had, u.grants); len(u.notice.row) > 0 {
-		l.raiseReach(e, u.notice.reach, fleet.EndOf(u.grants))
+		l.RaiseReach(e, u.notice.reach, fleet.EndOf(u.grants))
 	}
-	if notices != "" || e.parts[noticeList] != "" {
-		f.noteNotices(s.key, e.parts[noticeList], notices)
-		e.setPart(noticeList, notices)
+	if notices != "" || e.Part(ledger.Notices) != "" {
+		f.noteNotices(s.key, e.Part(ledger.Notices), notices)
+		e.SetPart(ledger.Notices, notices)
 	}
-	if r.is(cancelled) && e.parts[orders.part()] != "" {
-		u.orders = appendDropped(u.orders[:0], e.parts[orders.part()])
-		e.setPart(orders.part(), mem.Frozen(u.orders))
+	if r.Is(ledger.Cancelled) && e.Part(ledger.Orders) != "" {
+		u.orders = appendDropped(u.orders[:0], e.Part(ledger.Orders))
+		e.SetPart(ledger.Orders, mem.Frozen(u.orders))
 	}
-	if e.setPart(requests.part(), u.tail.Request); u.hasOrder || u.hasWant {
+	if e.SetPart(ledger.Requests, u.tail.Request); u.hasOrder || u.hasWant {
 		f.addWord(s, e)
 	}
 
-	if l.store(s.key, e); u.booking != "" {
-		l.storeRecord(s.own, &own, 0, annexHeadBytes)
+	if l.Store(s.key, e); u.booking != "" {
+		l.StoreNew(s.own, &own)
 		f.writes.key(s.own)
 		f.noteEdit(s.key, commit)
 	}
-	if l.texts = l.texts[:0]; status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && fleet.EndOf(u.grants) > f.season.Before {
+	if l.Close(); status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && fleet.EndOf(u.grants) > f.season.Before {
 		f.nameRequest(or(u.booking, u.id), f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident), u.tail.Request)
 	}
 	if u.hasOrder {
@@ -113,12 +114,12 @@ func (f *follower) noteClient(s *followStep) {
 }
 
 // loadUsual reports whether a booking has a row, and no part that an edit would have to look into.
-func (f *follower) loadUsual(k ids.Key, e *entry) bool {
-	if f.ledger.isSpilled(k) {
+func (f *follower) loadUsual(k ids.Key, e *ledger.Entry) bool {
+	if f.ledger.IsSpilled(k) {
 		return false
-	} else if f.ledger.load(k, e); !e.hasRow() || e.parts[needs.part()] != "" {
+	} else if f.ledger.Load(k, e); !e.HasRow() || e.Part(ledger.Needs) != "" {
 		return false
-	} else if notices := e.parts[noticeList]; notices != "" {
+	} else if notices := e.Part(ledger.Notices); notices != "" {
 		all := schema.ReadRow(notices)
 		first := schema.ReadRow(all.Text())
 		o := names.Owner(first.Uint64())
@@ -128,15 +129,15 @@ func (f *follower) loadUsual(k ids.Key, e *entry) bool {
 }
 
 // addWord puts the order and the want into the booking's entry if that is all which they change. Otherwise it leaves them for later.
-func (f *follower) addWord(s *followStep, e *entry) {
+func (f *follower) addWord(s *followStep, e *ledger.Entry) {
 	u := &f.usual
 	client, counter := f.clientHash(s), s.Counter
 	var entries int
 	u.edit, entries = f.names.lines.appendEdit(u.edit[:0], client, counter, u.by, u.lines)
 	if u.hasOrder = u.hasOrder && u.booking != ""; u.hasOrder {
-		if row, ok := f.orderWith(f.row[:0], e.parts[orders.part()], u.parts, u.edit, entries); ok {
+		if row, ok := f.orderWith(f.row[:0], e.Part(ledger.Orders), u.parts, u.edit, entries); ok {
 			f.row, u.hasOrder = row, false
-			e.setPart(orders.part(), mem.Frozen(row))
+			e.SetPart(ledger.Orders, mem.Frozen(row))
 		}
 	}
 	if !u.hasWant || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
@@ -149,7 +150,7 @@ func (f *follower) addWord(s *followStep, e *entry) {
 			u.edit = u.edit[:0]
 		}
 		u.wanted, u.hasWant = appendFirstWant(u.wanted[:0], s.key, u.labels, u.edit, &u.want), false
-		if e.setPart(needs.part(), mem.Frozen(u.wanted)); len(u.want.Asked) > 0 {
+		if e.SetPart(ledger.Needs, mem.Frozen(u.wanted)); len(u.want.Asked) > 0 {
 			f.listWantOf(s.key, u.labels, &u.want)
 		}
 	}
@@ -248,14 +249,14 @@ func (f *follower) readUsualRest(s *followStep) bool {
 // applyPut is applyUsual for the put of a resource, with at most an order.
 func (f *follower) applyPut(s *followStep, commit uint64) bool {
 	e, in := &f.put, schema.ReadRow(f.from.Tail(s.Commit))
-	if in.ResourceFields(e); !in.Done() || s.Outcome != schema.Applied || s.Effects != s.NumberedEffects() || s.Has(numbered.FormRest) || !f.ledger.isBlank(s.own) {
+	if in.ResourceFields(e); !in.Done() || s.Outcome != schema.Applied || s.Effects != s.NumberedEffects() || s.Has(numbered.FormRest) || !f.ledger.IsBlank(s.own) {
 		return false
 	}
 	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)
 	u, n := &f.usual, f.meanings.resources[s.Target].number-1
 	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.Member(n).ID
 	f.writes.key(s.own)
-	f.ledger.storeRecord(s.own, &record{order: uint32(commit), bits: known}, 0, annexHeadBytes)
+	f.ledger.StoreNew(s.own, &ledger.Record{Order: uint32(commit), Bits: ledger.Known})
 	if f.putResourceAt(n, true, e, u.id, u.by); s.Parts&schema.ByPlan != 0 {
 		f.recordOrder(schema.Target{Table: schema.ResourceTable, ID: e.ID}, u.by, u.id, s.Parts, f.from.LinesOf(s.Commit))
 	} else if s.Has(numbered.FormOrder) {

@@ -45,12 +45,11 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 				got = append(got, b.ID)
 			}
 		}
+		const pagesPerChunk = 16
 		read := 0
-		for i := range tables.ledger.chunks {
-			if tables.ledger.chunks[i].mayHave(9000, 9000+page) {
-				read++
-			}
+		for range tables.ledger.Active(func() (from, to uint32) { return 9000, 9000 + page }, func() { read++ }) {
 		}
+		read = (read + pagesPerChunk - 1) / pagesPerChunk
 		if !slices.Equal(got, want) || read > 5 {
 			t.Errorf("%d of %d bookings are listed, and a page reads %d chunks", len(got), len(want), read)
 		}

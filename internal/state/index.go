@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -114,7 +115,9 @@ func (l *slotLengths) note(n fleet.Number, w schema.Window) {
 	(*l)[n] = max((*l)[n], w.End-w.Start)
 }
 
-func (l *slotLengths) mayReach(s slotRef, m schema.Minute) bool { return s.start+(*l)[s.resource] > m }
+func (l *slotLengths) mayReach(s ledger.SlotRef, m schema.Minute) bool {
+	return s.Start+(*l)[s.Resource] > m
+}
 
 func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []fleet.Slot) {
 	if len(slots) == 0 {
@@ -216,7 +219,7 @@ func (x *listIndex) addRows(rows listRows) {
 			continue
 		}
 		for k, r := range rows.ownHolders(anyOrder) {
-			labels.groupOf(r.owner).bookings.add(k)
+			labels.groupOf(r.Owner).bookings.add(k)
 		}
 		for p := range rows.ownPostings() {
 			labels.noteNotices(p.Key, p.notices)
@@ -264,11 +267,11 @@ func (s selection) has(o names.Owner) bool {
 }
 
 // holdersIn yields the active bookings of a selection that is not empty, in the order of their keys.
-func (v *view) holdersIn(s selection) iter.Seq2[ids.Key, record] {
-	return func(yield func(ids.Key, record) bool) {
+func (v *view) holdersIn(s selection) iter.Seq2[ids.Key, ledger.Record] {
+	return func(yield func(ids.Key, ledger.Record) bool) {
 		for k := range s[0].bookings.clone().all {
 			v.spend(1)
-			if r := v.rows.holder(k); r.is(active) && s.has(r.owner) && !yield(k, r) {
+			if r := v.rows.holder(k); r.Is(ledger.Active) && s.has(r.Owner) && !yield(k, r) {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/taken"
 )
 
@@ -85,7 +86,7 @@ func (l *Lane) Suppose(i int, id, result string) bool {
 	}
 	c.Position, c.commit = at, commit
 	l.findKeys(c)
-	return l.apply(c, record{order: uint32(commit), bits: known}) == nil
+	return l.apply(c, ledger.Record{Order: uint32(commit), Bits: ledger.Known}) == nil
 }
 
 // End comes after the write has been decided. The guess is good until the lane's next round.

@@ -3,8 +3,8 @@ package state
 import (
 	"strings"
 
-	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // The time that an amend loses while its booking stands is a request of its own. The amend then has the row of a refused book,
@@ -13,18 +13,16 @@ import (
 // lostPartPrefix starts that extra. Release 0.3.1 keeps a byte of flags there, which is never zero, and reads this one as none.
 const lostPartPrefix = "\x00"
 
-func (r record) isLostPart() bool { return r.status == schema.StatusRefused && r.version != 0 }
-
 // noteLostPart makes an id the last lost part of its booking, if it is one.
 func (v *view) noteLostPart(k ids.Key) {
-	if r := v.rows.record(k); r.isLostPart() {
-		v.rows.setExtra(lostParts, ids.Key(r.version-1), []byte(lostPartPrefix+v.names.ids.ID(k)))
+	if r := v.rows.record(k); r.IsLostPart() {
+		v.rows.setExtra(ledger.LostParts, ids.Key(r.Version-1), []byte(lostPartPrefix+v.names.ids.ID(k)))
 	}
 }
 
 // LostPart implements Reader.
 func (v *view) LostPart(booking string) string {
-	if id, ok := strings.CutPrefix(v.rows.extra(lostParts, v.keyOf(booking)), lostPartPrefix); ok {
+	if id, ok := strings.CutPrefix(v.rows.extra(ledger.LostParts, v.keyOf(booking)), lostPartPrefix); ok {
 		return strings.Clone(id)
 	}
 	return ""

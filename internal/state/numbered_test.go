@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 type textCommit struct {
@@ -112,8 +113,8 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	portray := func(s *Tables) (all []string) {
 		s.settleOrder(schema.Target{Table: schema.ResourceTable, ID: "A"})
 		for k := range ids.Key(s.names.ids.Count()) {
-			var e entry
-			if s.ledger.load(k, &e); e != (entry{}) {
+			var e ledger.Entry
+			if s.ledger.Load(k, &e); e != (ledger.Entry{}) {
 				all = append(all, fmt.Sprint(s.appendRecord(nil, k), s.History(s.names.ids.ID(k))))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // One author's edits of a row can commit in another order than they were made in. So each row remembers
@@ -71,7 +72,7 @@ func (v *view) inLines(edit schema.OrderEntry, by string, lines []schema.Line) [
 // addToOrder adds the entries of one edit to a row. The oldest go to its trees if it then has no room for them.
 func (v *view) addToOrder(t schema.Target, edits []schema.OrderEntry) {
 	k := v.names.ids.Intern(orderID(t))
-	row := append(v.row[:0], v.rows.extra(orders, k)...)
+	row := append(v.row[:0], v.rows.extra(ledger.Orders, k)...)
 	for _, edit := range edits {
 		row = raise(row, edit)
 	}
@@ -79,7 +80,7 @@ func (v *view) addToOrder(t schema.Target, edits []schema.OrderEntry) {
 	for surplus := countEntries(mem.Frozen(row)) - nodeMax; surplus > 0; surplus-- {
 		v.outranked, row = append(v.outranked, entryIn(row)), row[entryEnd(mem.Frozen(row), 0):]
 	}
-	v.rows.setExtra(orders, k, row)
+	v.rows.setExtra(ledger.Orders, k, row)
 	v.fileOutranked(t, v.outranked)
 }
 
@@ -128,7 +129,7 @@ func entryIn(row []byte) schema.OrderEntry { return new(schema.ReadRow(mem.Froze
 func (v *view) Superseded(t schema.Target, by, id string, lines []schema.Line) (parts schema.Parts, looked int) {
 	v.settleOrder(t)
 	k := v.keyOf(orderID(t))
-	if v.rows.extra(orders, k) == "" {
+	if v.rows.extra(ledger.Orders, k) == "" {
 		return 0, 0
 	}
 	client, counter := schema.HashClient(by, id)
@@ -138,7 +139,7 @@ func (v *view) Superseded(t schema.Target, by, id string, lines []schema.Line) (
 	}
 	look := func(k ids.Key, own []schema.OrderEntry) (full bool) {
 		count := 0
-		for in := schema.ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; count++ {
+		for in := schema.ReadRow(v.rows.extra(ledger.Orders, k)); in.Rest() != ""; count++ {
 			l := in.OrderEntry()
 			follows := l.Counter > counter
 			if l.Client != client || client == 0 {

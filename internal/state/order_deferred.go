@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // Only a later edit of the same row reads its order, and most replicas never see one before it has committed. An edit has an entry for
@@ -47,7 +48,7 @@ type recentLines struct {
 func appendHashedLines(b []byte, by string, lines []schema.Line) (_ []byte, count uint32) {
 	for _, l := range lines {
 		if l.Epoch > 0 {
-			b, count = little.AppendUint32(binary.AppendUvarint(b, l.Epoch), schema.HashLine(by, l.ID)), count+1
+			b, count = binary.LittleEndian.AppendUint32(binary.AppendUvarint(b, l.Epoch), schema.HashLine(by, l.ID)), count+1
 		}
 	}
 	return b, count
@@ -56,7 +57,7 @@ func appendHashedLines(b []byte, by string, lines []schema.Line) (_ []byte, coun
 // appendEdit packs an edit: the hash of its CLIENT, its counter, a count of lines, and then the one line or the place of several.
 // It also returns the most entries that the edit has.
 func (s *lineSets) appendEdit(b []byte, client uint32, counter uint64, by string, lines []schema.Line) (_ []byte, entries int) {
-	b = append(binary.AppendUvarint(little.AppendUint32(b, client), counter), 0)
+	b = append(binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, client), counter), 0)
 	countAt, count := len(b)-1, uint32(0)
 	if len(lines) <= 1 {
 		b, count = appendHashedLines(b, by, lines)
@@ -107,7 +108,7 @@ func weightOf[T string | []byte](items T) int {
 
 // appendItem is given the weight after it.
 func appendItem(items []byte, parts schema.Parts, edit []byte, weight int) []byte {
-	return little.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight))
+	return binary.LittleEndian.AppendUint16(append(append(items, byte(parts)), edit...), uint16(weight))
 }
 
 // deferOrder reports false if an edit has to be added to its row at once.
@@ -124,10 +125,10 @@ func (t *Tables) deferOrder(target schema.Target, by, id string, parts schema.Pa
 		return false
 	}
 	k := t.names.ids.Intern(target.ID)
-	row, ok := t.orderWith(t.row[:0], t.extra(orders, k), parts, edit, entries)
+	row, ok := t.orderWith(t.row[:0], t.extra(ledger.Orders, k), parts, edit, entries)
 	if ok {
 		t.row = row
-		t.setExtra(orders, k, row)
+		t.setExtra(ledger.Orders, k, row)
 	}
 	return ok
 }
@@ -165,11 +166,11 @@ func (t *Tables) orderWith(b []byte, row string, parts schema.Parts, edit []byte
 
 // dropOrder is for a booking that takes no more edits.
 func (v *view) dropOrder(k ids.Key) {
-	if row := v.rows.extra(orders, k); row != "" {
+	if row := v.rows.extra(ledger.Orders, k); row != "" {
 		if v.row = v.row[:0]; v.isTables() {
 			v.row = appendDropped(v.row, row)
 		}
-		v.rows.setExtra(orders, k, v.row)
+		v.rows.setExtra(ledger.Orders, k, v.row)
 	}
 }
 
@@ -194,7 +195,7 @@ func (v *view) settleOrder(target schema.Target) {
 	}
 	switch target.Table {
 	case schema.BookingTable:
-		if k := v.keyOf(target.ID); isDeferred(t.extra(orders, k)) {
+		if k := v.keyOf(target.ID); isDeferred(t.extra(ledger.Orders, k)) {
 			t.names.mayChange()
 			t.settleBooking(k)
 		}
@@ -215,15 +216,15 @@ func (t *Tables) settle(n fleet.Number) {
 
 // settleBooking needs a row that is deferred.
 func (t *Tables) settleBooking(k ids.Key) {
-	in := schema.ReadRow(strings.Clone(t.extra(orders, k)[len(deferredMark):])) // a copy, since the row is about to change
-	t.setExtra(orders, k, []byte(in.Text()))
+	in := schema.ReadRow(strings.Clone(t.extra(ledger.Orders, k)[len(deferredMark):])) // a copy, since the row is about to change
+	t.setExtra(ledger.Orders, k, []byte(in.Text()))
 	t.addItems(schema.Target{Table: schema.BookingTable, ID: t.names.ids.ID(k)}, in)
 }
 
 func (t *Tables) addItems(target schema.Target, in schema.RowReader) {
 	for ; in.Rest() != ""; in.Take(2) {
 		if parts := in.Byte(); parts == dropsOrder {
-			t.setExtra(orders, t.keyOf(target.ID), nil)
+			t.setExtra(ledger.Orders, t.keyOf(target.ID), nil)
 		} else {
 			t.latest = t.names.lines.readEdit(t.latest[:0], &in, schema.Parts(parts), 1)
 			t.addToOrder(target, t.latest)

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 )
 
 // An overlay defers nothing. The rules count the entries that they look at as work, so those must agree too.
@@ -62,7 +63,7 @@ func TestDeferredEditsLeaveTheOrderThatImmediateOnesDo(t *testing.T) {
 		id := expect.OneOf(rng, fmt.Sprint("c", rng.IntN(4), ":", step), fmt.Sprint("uuid-", step))
 		expect.Equal(t, "error", s.Apply(s.Passed(1)+1, 1, s.Passed(1)+1, id, result), nil)
 		immediate.Apply(2, 1+step, id, result)
-		if isDeferred(s.extra(orders, s.keyOf(targetOf(n).ID))) {
+		if isDeferred(s.extra(ledger.Orders, s.keyOf(targetOf(n).ID))) {
 			deferred++
 		}
 		if rng.IntN(30) == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/mem"
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 )
 
 // A tracker begins a line with every move, and an edit that one of those follows may be in a dark camp for any time.
@@ -74,7 +75,7 @@ func (v *view) file(tree string, t schema.Target, l schema.OrderEntry) {
 	}
 	for id := range nodes(v.spare.nodeID[:0], tree, t, hash) {
 		k := v.names.ids.Intern(id)
-		node := v.rows.extra(orders, k)
+		node := v.rows.extra(ledger.Orders, k)
 		if hash != 0 && !mayHaveHash(node, hash) { // so there is nothing that l could take the place of
 			if countEntries(node) >= nodeMax {
 				continue
@@ -83,7 +84,7 @@ func (v *view) file(tree string, t schema.Target, l schema.OrderEntry) {
 		} else if v.row = lessOutranked(raise(append(v.row[:0], node...), l), l); countEntries(mem.Frozen(v.row)) > nodeMax {
 			continue
 		}
-		v.rows.setExtra(orders, k, v.row)
+		v.rows.setExtra(ledger.Orders, k, v.row)
 		return
 	}
 }

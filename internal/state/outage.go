@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 func addOutage(o *fleet.Outage, other fleet.Outage) {
@@ -37,7 +38,7 @@ func (v *view) eachOutage(slots []fleet.Slot, f func(fleet.Outage, *schema.Servi
 
 // acknowledgedOf returns the outages of a booking that have been acknowledged, in order, each after the hash of the name that did so.
 func (v *view) acknowledgedOf(k ids.Key) (all []uint64) {
-	for in := schema.ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
+	for in := schema.ReadRow(v.rows.extra(ledger.Acknowledged, k)); in.Rest() != ""; {
 		all = append(all, uint64(in.Fixed32())|uint64(in.Fixed32())<<32)
 	}
 	return all
@@ -64,7 +65,7 @@ func (v *view) acknowledge(k ids.Key, name string, outages []uint32) {
 	for _, h := range slices.Compact(all) {
 		v.row = binary.LittleEndian.AppendUint64(v.row, h)
 	}
-	v.rows.setExtra(acknowledged, k, v.row)
+	v.rows.setExtra(ledger.Acknowledged, k, v.row)
 }
 
 // outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.

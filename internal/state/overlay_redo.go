@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A redoLog has the rows that one step of an overlay has set. To set them again needs no result decoded, no name looked
@@ -18,10 +19,10 @@ type redoLog struct {
 
 type rowChange struct {
 	kind              rowChangeKind
-	extra             extraKind
+	extra             ledger.PartKind
 	released, granted uint8
 	key               ids.Key
-	record            record
+	record            ledger.Record
 	deed              deed
 	ownerBit          uint64
 	text              string
@@ -98,12 +99,12 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 }
 
 // renumbered gives a record of an earlier overlay the depth that its id has in this one, if the step at hand has the given one.
-func (o *Overlay) renumbered(k ids.Key, r record, depth uint32) record {
-	if r.is(tentative) {
-		if v := o.version(k); v != nil && v.is(tentative) {
-			depth = v.order
+func (o *Overlay) renumbered(k ids.Key, r ledger.Record, depth uint32) ledger.Record {
+	if r.Is(ledger.Tentative) {
+		if v := o.version(k); v != nil && v.Is(ledger.Tentative) {
+			depth = v.Order
 		}
-		r.order = depth
+		r.Order = depth
 	}
 	return r
 }

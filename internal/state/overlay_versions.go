@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A version is a record and its slots as an overlay has them. It hides the record in the tables, and any
 // claims that the booking has there.
 type version struct {
-	record
+	ledger.Record
 	key      ids.Key
 	from, to int32  // its slots in granted
 	over     uint32 // for a tentative edit, the record.version that its booking had in the overlay

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -15,14 +16,14 @@ const nameSeparator = "\n"
 func ownerBit(name string) uint64 { return 1 << (schema.NameHash(name) % 64) }
 
 // cancellers returns for whom an id that no write has yet is cancelled, after one more cancel.
-func cancellers(t *names.Owners, r record, name string, ifOwn bool) names.Owner {
+func cancellers(t *names.Owners, r ledger.Record, name string, ifOwn bool) names.Owner {
 	switch {
 	case !ifOwn:
 		return names.Anybody
-	case !r.is(cancelled):
+	case !r.Is(ledger.Cancelled):
 		return t.Intern(name)
-	case r.owner == names.Anybody || slices.Contains(strings.Split(t.Name(r.owner), nameSeparator), name):
-		return r.owner
+	case r.Owner == names.Anybody || slices.Contains(strings.Split(t.Name(r.Owner), nameSeparator), name):
+		return r.Owner
 	}
-	return t.Intern(t.Name(r.owner) + nameSeparator + name)
+	return t.Intern(t.Name(r.Owner) + nameSeparator + name)
 }

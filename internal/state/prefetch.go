@@ -1,8 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
 	"math/bits"
-	"unsafe"
 
 	"emberline/internal/mem"
 	"emberline/internal/mem/prefetch"
@@ -11,6 +11,7 @@ import (
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/intern"
+	"emberline/internal/state/ledger"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a time, the processor
@@ -25,8 +26,8 @@ type batch struct {
 	from, to  int
 	steps     [preparedMax]followStep
 	firstSlot uint32
-	grants    []fleet.Slot // the slots from that one on
-	places    []slotRef    // of those and of the ones that edits will release
+	grants    []fleet.Slot     // the slots from that one on
+	places    []ledger.SlotRef // of those and of the ones that edits will release
 
 	counted, loose, countedEdits, looseEdits, puts stepSet
 }
@@ -51,11 +52,11 @@ func (f *follower) prepare(from int) {
 	f.findSlots()
 	f.fetchPuts()
 	for _, s := range f.places {
-		f.calendars[s.resource].FetchBounds(&f.ahead)
+		f.calendars[s.Resource].FetchBounds(&f.ahead)
 	}
 	f.ahead.Load()
 	for _, s := range f.places {
-		f.calendars[s.resource].Prepare(&f.ahead, s.start)
+		f.calendars[s.Resource].Prepare(&f.ahead, s.Start)
 	}
 	f.ahead.Load()
 }
@@ -71,7 +72,7 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 	with := func(form byte) (set stepSet) {
 		const each, gather = 0x0101010101010101, 0x0102040810204080
 		for i := 0; i < len(commits); i += 8 {
-			set |= stepSet(little.Uint64(forms[i:])>>bits.TrailingZeros8(form)&each*gather>>56) << i
+			set |= stepSet(binary.LittleEndian.Uint64(forms[i:])>>bits.TrailingZeros8(form)&each*gather>>56) << i
 		}
 		return set
 	}
@@ -108,10 +109,10 @@ func (f *follower) fetchPages() {
 	q, idTable := &f.ahead, f.names.ids
 	for i := range f.countedEdits.all {
 		s := f.step(i)
-		f.ledger.fetchPage(q, idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, false))
+		f.ledger.FetchPage(q, idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, false))
 	}
 	for i := range f.looseEdits.all {
-		f.ledger.fetchPage(q, idTable.FetchPackedText(q, f.step(i).bookHash))
+		f.ledger.FetchPage(q, idTable.FetchPackedText(q, f.step(i).bookHash))
 	}
 	q.Load()
 }
@@ -133,17 +134,17 @@ func (f *follower) findKeys() {
 	for i := range f.countedEdits.all {
 		s := f.step(i)
 		s.key = f.countedKey(s.Target, s.TargetCounter)
-		f.ledger.fetchRow(q, s.key)
+		f.ledger.FetchRow(q, s.key)
 	}
 	for i := range f.looseEdits.all {
 		s := f.step(i)
 		s.key = idTable.InternPacked(f.from.PackedBooking(s.Commit), s.bookHash)
-		f.ledger.fetchRow(q, s.key)
+		f.ledger.FetchRow(q, s.key)
 	}
 	last := ids.None
 	for i := range f.steps[:f.to-f.batch.from] {
 		if own := f.steps[i].own; own != last+1 { // or else its row is beside the last one
-			f.ledger.fetchRow(q, own)
+			f.ledger.FetchRow(q, own)
 		}
 		last = f.steps[i].own
 	}
@@ -156,16 +157,16 @@ func (f *follower) findSlots() {
 	b.places = b.places[:0]
 	for i := range b.grants {
 		if g := &b.grants[i]; g.Resource != noResource || f.findResourceOf(i) {
-			b.places = append(b.places, slotRef{start: g.Start, resource: g.Resource})
+			b.places = append(b.places, ledger.SlotRef{Start: g.Start, Resource: g.Resource})
 		}
 	}
 	for i := range (b.countedEdits | b.looseEdits).all {
-		if held, ok := f.ledger.fetchAnnex(q, f.step(i).key); ok {
+		if held, ok := f.ledger.FetchAnnex(q, f.step(i).key); ok {
 			b.places = append(b.places, held)
 		}
 	}
 	for _, s := range b.places {
-		f.fetchResource(q, s.resource)
+		f.fetchResource(q, s.Resource)
 	}
 	q.Load()
 }
@@ -200,63 +201,4 @@ func (f *follower) fetchPuts() {
 func (t *Tables) fetchResource(q *prefetch.Batch, n fleet.Number) {
 	prefetch.Start(q, &t.calendars[n])
 	t.fleet.FetchHash(q, n)
-}
-
-func (l *ledger) fetchPage(q *prefetch.Batch, k ids.Key) {
-	if int(k/ids.PageSize) < len(l.pages) {
-		prefetch.Start(q, &l.pages[k/ids.PageSize])
-		prefetch.Start(q, &l.chunks[k/chunkSize])
-	}
-}
-
-func (l *ledger) fetchRow(q *prefetch.Batch, k ids.Key) {
-	if row, head := l.row(k); row != nil {
-		prefetch.Start(q, head)
-		q.Line(unsafe.Add(unsafe.Pointer(row), rowBytes-1))
-	}
-}
-
-// fetchAnnex also returns the first slot of an active booking.
-func (l *ledger) fetchAnnex(q *prefetch.Batch, k ids.Key) (slotRef, bool) {
-	var r record
-	if row, _ := l.row(k); row != nil {
-		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
-			l.fetchAnnexOf(q, row)
-		}
-	}
-	return r.firstSlot(), r.is(active)
-}
-
-func (l *ledger) fetchAnnexOf(q *prefetch.Batch, row *[rowBytes]byte) {
-	const usualBytes = 56
-	annex := l.arena.read(address(little.Uint32(row[8:]) &^ shortAnnex))
-	prefetch.Start(q, &annex[0])
-	prefetch.Start(q, &annex[min(usualBytes, len(annex)-1)])
-}
-
-// fetchDead asks for what spilling a chunk will read.
-func (l *ledger) fetchDead(q *prefetch.Batch, chunk int) {
-	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
-		l.fetchRows(q, n)
-	}
-	q.Load()
-	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
-		l.fetchAnnexes(q, n, l.keysWith(n, known|active|hasAnnex, known|hasAnnex)&^l.pages[n].noticed)
-	}
-	q.Load()
-}
-
-// fetchRows asks for the rows of a page, if there is such a page.
-func (l *ledger) fetchRows(q *prefetch.Batch, n int) {
-	if n >= 0 && l.pages[n].rows != 0 {
-		prefetch.Text(q, mem.Frozen(l.arena.read(l.pages[n].rows)[:l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n))]))
-	}
-}
-
-// fetchAnnexes asks for those of some keys of a page.
-func (l *ledger) fetchAnnexes(q *prefetch.Batch, n int, keys uint32) {
-	for ; keys != 0; keys &= keys - 1 {
-		row, _ := l.row(ids.Key(n*ids.PageSize + bits.TrailingZeros32(keys)))
-		l.fetchAnnexOf(q, row)
-	}
 }

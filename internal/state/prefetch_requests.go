@@ -86,7 +86,7 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	q.Send()
 	for i := range own {
 		if k := idTable.LikelyKey(&own[i]); k != ids.None {
-			t.ledger.fetchPage(q, k)
+			t.ledger.FetchPage(q, k)
 			keys = append(keys, k)
 		}
 	}
@@ -94,7 +94,7 @@ func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	fetchOwnCalendars(q, above, known)
 	q.Send()
 	for _, k := range keys {
-		t.ledger.fetchRow(q, k)
+		t.ledger.FetchRow(q, k)
 	}
 	q.Send()
 }
@@ -121,18 +121,18 @@ func (t *Tables) fetchBookings(q *prefetch.Batch, edits []comingID, slots []comi
 	q.Send()
 	for _, e := range edits {
 		if e.key = idTable.Find(e.id); e.key != ids.None {
-			t.ledger.fetchPage(q, e.key)
+			t.ledger.FetchPage(q, e.key)
 			found = append(found, e)
 		}
 	}
 	q.Send()
 	for i := range found {
-		t.ledger.fetchRow(q, found[i].key)
+		t.ledger.FetchRow(q, found[i].key)
 	}
 	q.Send()
 	for i := range found {
-		if held, ok := t.ledger.fetchAnnex(q, found[i].key); ok {
-			slots = t.fetchSlot(q, slots, comingSlot{resource: held.resource, start: held.start})
+		if held, ok := t.ledger.FetchAnnex(q, found[i].key); ok {
+			slots = t.fetchSlot(q, slots, comingSlot{resource: held.Resource, start: held.Start})
 		}
 	}
 	return slots

@@ -1,11 +1,11 @@
 package state
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -13,57 +13,20 @@ import (
 // the revocation shows that, and an archive may come first. So the tables remember how far a booking has ever reached,
 // by its slots or by any answer. A base keeps those that have reached into open time.
 
-// reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
-// A dead record has that in itself, and so takes it to the spill file.
-func (r record) reach(extra string) schema.Minute {
-	end := schema.Minute(new(schema.ReadRow(extra)).Uint64())
-	if r.isDead() {
-		return max(end, r.start)
-	}
-	return end
+func (t *Tables) reach(k ids.Key, r ledger.Record) schema.Minute {
+	return r.Reach(t.extra(ledger.Reaches, k))
 }
-
-func (t *Tables) reach(k ids.Key, r record) schema.Minute { return r.reach(t.extra(reaches, k)) }
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
 func (v *view) noteReach(k ids.Key, end, now schema.Minute) {
 	if t, ok := v.rows.(*Tables); ok && end > now && end > t.reach(k, t.record(k)) {
-		t.ledger.raiseReach(t.ledger.edit(k), end, now)
-		t.ledger.done()
-	}
-}
-
-func (l *ledger) raiseReach(e *entry, end, now schema.Minute) {
-	if end <= now || end <= e.reach(e.parts[reaches.part()]) {
-		return
-	} else if e.isDead() {
-		e.start = end
-	} else {
-		l.setReach(e, end)
-	}
-}
-
-func (l *ledger) setReach(e *entry, end schema.Minute) {
-	e.setPart(reaches.part(), l.keep(binary.AppendUvarint(l.texts, uint64(end))))
-}
-
-// keepReach is for an entry that is about to exchange its slots for others, given when each end.
-func (l *ledger) keepReach(e *entry, had, now schema.Minute) {
-	if e.isDead() {
-		had = e.start
-	}
-	if had <= now {
-		return
-	} else if end := max(had, e.reach(e.parts[reaches.part()])); now != 0 {
-		l.setReach(e, end)
-	} else {
-		e.start = end
-		e.setPart(reaches.part(), "")
+		t.ledger.RaiseReach(t.ledger.Edit(k), end, now)
+		t.ledger.Done()
 	}
 }
 
 // mayHideOpenTime reports whether a revocation could make a change in open time of a booking that has no slot there.
-func (t *Tables) mayHideOpenTime(k ids.Key, r record) bool {
+func (t *Tables) mayHideOpenTime(k ids.Key, r ledger.Record) bool {
 	if t.reach(k, r) <= t.season.Before {
 		return false
 	}
@@ -72,7 +35,7 @@ func (t *Tables) mayHideOpenTime(k ids.Key, r record) bool {
 			return true
 		}
 	}
-	return t.names.sources.At(r.source).Credentials != schema.Credentials{}
+	return t.names.sources.At(r.Source).Credentials != schema.Credentials{}
 }
 
 // noticeReach is lasts without the answers that last for ever. Those stand for replaced ones, which have been noted.
@@ -102,9 +65,9 @@ func (t *Tables) doubtRevoked(rev *schema.Revocation) {
 			}
 		}
 	}
-	for k, r := range t.ledger.all() {
-		if r.source != 0 && rev.BarsGiven(t.names.sources.At(r.source).Credentials, t.names.owners.Name(r.owner)) != schema.CauseNone {
-			suspects = append(suspects, finding{key: k, owner: r.owner})
+	for k, r := range t.ledger.All() {
+		if r.Source != 0 && rev.BarsGiven(t.names.sources.At(r.Source).Credentials, t.names.owners.Name(r.Owner)) != schema.CauseNone {
+			suspects = append(suspects, finding{key: k, owner: r.Owner})
 		}
 	}
 	for _, s := range suspects {

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A crew that has lost a booking, and has another for the same request, has one piece of news. So a list may join the
@@ -37,24 +38,24 @@ func (j *joiner) holdsBack(c listed) bool {
 		return false
 	}
 	owner, r := v.names.owners.Name(c.owner), v.rows.record(c.key)
-	if v.spend(workPerJoin); !r.hasRow() || v.names.owners.Name(r.owner) != owner {
+	if v.spend(workPerJoin); !r.HasRow() || v.names.owners.Name(r.Owner) != owner {
 		return false
 	}
-	request := schema.Row{Labels: v.names.owners.Labels(r.owner)}
+	request := schema.Row{Labels: v.names.owners.Labels(r.Owner)}
 	switch {
-	case c.kind == schema.Gained && v.rows.extra(requests, c.key) != "":
+	case c.kind == schema.Gained && v.rows.extra(ledger.Requests, c.key) != "":
 		j.gains[c.key] = c
 		return true
-	case r.status != schema.StatusActive:
+	case r.Status != schema.StatusActive:
 		request.Request = v.numberOf(c.key)
-	case v.rows.extra(lostParts, c.key) != "":
+	case v.rows.extra(ledger.LostParts, c.key) != "":
 		request.Request = v.openPart(v.names.ids.ID(c.key))
 	}
 	if request.Request == "" {
 		return false
 	}
 	filler, fills := v.rival(&request, true)
-	if fills = fills && v.names.owners.Name(v.rows.record(filler).owner) == owner; fills {
+	if fills = fills && v.names.owners.Name(v.rows.record(filler).Owner) == owner; fills {
 		j.losses[filler] = append(j.losses[filler], c)
 	}
 	v.spend(workPerJoin)
@@ -106,8 +107,8 @@ type refill struct {
 // sum differs whenever the booking that fills the request does.
 func (r *refill) sum(v *view) uint64 {
 	filler := v.rows.record(r.by)
-	sum := uint64(r.by)<<32 | uint64(filler.version)<<1
-	if filler.is(touched) {
+	sum := uint64(r.by)<<32 | uint64(filler.Version)<<1
+	if filler.Is(ledger.Touched) {
 		sum++
 	}
 	return sum

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 	"emberline/internal/state/tape"
 )
@@ -201,7 +202,7 @@ func enter[T registerRow](v *view, list *[]T, entered Entered, row T) {
 }
 
 // entryIsOvertaken is Overlay.isOvertaken for the effects of this file.
-func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own record) bool {
+func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own ledger.Record) bool {
 	if _, i := findEntry(o.register.incidents, entryKey(e)); e.Kind == schema.PutIncident && i != nil {
 		return o.follows(i.version, c)
 	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == schema.PutLimit && l != nil {
@@ -209,7 +210,7 @@ func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own record) bool
 	} else if n, ok := o.fleet.Find(e.Of); e.Kind == schema.PutAttributes && ok {
 		return o.fleet.Member(n).Described != nil && o.follows(o.fleet.Member(n).Described.By, c)
 	}
-	return own.tookEffect()
+	return tookEffect(own)
 }
 
 // entryRows returns an effect for each row that the effects of this file have left, as a checkpoint and a base have them.

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/mem"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -25,13 +26,13 @@ func (v *view) homeOf(number string, l schema.Labels) ids.Key {
 		return k
 	}
 	k, r := v.find(schema.NumberKey(number))
-	if !r.hasRow() || v.rows.extra(requests, k) != "" {
+	if !r.HasRow() || v.rows.extra(ledger.Requests, k) != "" {
 		return ids.None
 	}
-	if stored := v.rows.extra(needs, k); stored != "" {
-		r.owner = names.Owner(new(schema.ReadRow(stored)).Uint32())
+	if stored := v.rows.extra(ledger.Needs, k); stored != "" {
+		r.Owner = names.Owner(new(schema.ReadRow(stored)).Uint32())
 	}
-	if !v.names.owners.Labels(r.owner).SameRequester(l) {
+	if !v.names.owners.Labels(r.Owner).SameRequester(l) {
 		return ids.None
 	}
 	return k
@@ -40,7 +41,7 @@ func (v *view) homeOf(number string, l schema.Labels) ids.Key {
 // namedHome returns the key that a request's row has to itself, or None.
 func (v *view) namedHome(number string, l schema.Labels) ids.Key {
 	if v.names.numbered {
-		if k := v.findNamed(mem.Frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(needs, k) != "" {
+		if k := v.findNamed(mem.Frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(ledger.Needs, k) != "" {
 			return k
 		}
 	}
@@ -56,7 +57,7 @@ func (v *view) Request(number string, l schema.Labels) schema.RequestRow {
 
 // readRequest fills in a blank row from its home.
 func (v *view) readRequest(home ids.Key, q *schema.RequestRow) {
-	if stored := v.rows.extra(needs, home); stored != "" {
+	if stored := v.rows.extra(ledger.Needs, home); stored != "" {
 		in := schema.ReadRow(strings.Clone(stored))
 		q.Labels, q.Setter = v.names.owners.Labels(names.Owner(in.Uint32())), in.Text()
 		booking := in.Uint32()
@@ -97,13 +98,13 @@ func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 	}
 	b := schema.AppendText(binary.AppendUvarint(v.row[:0], uint64(labels)), value.Setter)
 	v.row = value.AppendValue(binary.AppendUvarint(b, booking))
-	v.rows.setExtra(needs, k, v.row)
+	v.rows.setExtra(ledger.Needs, k, v.row)
 	if q.IsOpen(0) {
 		v.listWant(q.Booking, labels, &value.Want)
 		for _, other := range q.Others {
 			v.listWant(other.Booking, labels, &other)
 		}
-		if r := v.rows.record(ids.Key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.Labels(r.owner).SameRequester(q.Labels) {
+		if r := v.rows.record(ids.Key(booking - 1)); r.HasRow() && r.Owner != labels && !v.names.owners.Labels(r.Owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, schema.Labels{})), &schema.RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
@@ -114,10 +115,10 @@ func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 // catchUpMove is for a need that has come ahead of the log. A missing commit may have moved it from the incident in which the view has it.
 func (v *view) catchUpMove(c *change, q *schema.RequestRow) {
 	_, r := v.find(q.Booking)
-	if !r.hasRow() {
+	if !r.HasRow() {
 		return
 	}
-	for _, at := range []*schema.Labels{v.Request(q.Booking, schema.Labels{}).MovedTo, new(v.names.owners.Labels(r.owner))} {
+	for _, at := range []*schema.Labels{v.Request(q.Booking, schema.Labels{}).MovedTo, new(v.names.owners.Labels(r.Owner))} {
 		if at == nil || at.Owner != q.Owner || at.SameRequester(q.Labels) {
 			continue
 		} else if was := v.Request(q.Number, *at); was.Booking == q.Booking && was.IsOpen(0) {
@@ -130,12 +131,12 @@ func (v *view) catchUpMove(c *change, q *schema.RequestRow) {
 func (v *view) hearWant(c *change, booking string, w *schema.Want, word schema.Word) {
 	k := v.names.ids.Intern(booking)
 	r := v.rows.record(k)
-	if !r.hasRow() {
+	if !r.HasRow() {
 		return // it is forgotten, and so was its need
 	}
 	located := *w
 	v.locate(&located, c.Attributes)
-	about := schema.Row{ID: booking, Labels: v.names.owners.Labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
+	about := schema.Row{ID: booking, Labels: v.names.owners.Labels(r.Owner), Request: strings.Clone(v.rows.extra(ledger.Requests, k))}
 	was := schema.RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
 	home := v.homeOf(was.Number, was.Labels)
 	v.readRequest(home, &was)

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
+	"emberline/internal/state/ledger"
 )
 
 // A plan is one write whose steps have ids of their own. Its result has an ordinary result for each step, and
@@ -22,7 +23,7 @@ func (v *view) makeWay(steps []schema.StepResult) {
 			if e.Kind != schema.PutBooking || !e.Changed || e.Booking == "" || v.findResources(&c, e) != nil {
 				continue
 			}
-			if k, r := v.find(e.Booking); r.is(active) {
+			if k, r := v.find(e.Booking); r.Is(ledger.Active) {
 				if kept := fleet.Common(v.slotsOf(k, r), c.grants); !slices.Equal(kept, v.slotsOf(k, r)) {
 					v.rebook(k, e.Booking, r, v.slotsOf(k, r), kept)
 				}

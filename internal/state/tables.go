@@ -9,6 +9,7 @@ import (
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 	"emberline/internal/state/spill"
 )
@@ -19,7 +20,7 @@ import (
 // of them must be used under one lock.
 type Tables struct {
 	view
-	ledger    ledger
+	ledger    ledger.Ledger
 	calendars []calendar.Calendar // by resource
 	deferred  [][]byte            // by resource; see deferOrder
 	clients   clientOwners
@@ -65,9 +66,13 @@ func (t *Tables) SetSpilling(s spill.Policy) {
 	t.ledger.Policy, t.names.ids = s, ids.New(s.File)
 }
 
+// PaceSpilling is to be called several times a second, and changes no answer. In a flood of commits it puts
+// spilling off. Otherwise it spends a few milliseconds on any that is owed.
+func (t *Tables) PaceSpilling(flood bool) { t.ledger.Pace(flood, t.head, t.names.ids.DropSpilled) }
+
 // Fork returns an independent copy, which shares memory until either side changes it.
 func (t *Tables) Fork() *Tables {
-	fork := &Tables{ledger: t.ledger.fork(), calendars: make([]calendar.Calendar, len(t.calendars)), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.Fork(), calendars: make([]calendar.Calendar, len(t.calendars)), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.Fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
 	for n := range t.calendars {
 		fork.calendars[n] = t.calendars[n].Fork()
@@ -133,18 +138,18 @@ func (t *Tables) applyText(commit uint64, at schema.Position, id, result string)
 // applyOne carries out the result of one id.
 func (t *Tables) applyOne(c *change) error {
 	t.writes.key(c.key)
-	t.ledger.open(c.key, c.booking)
+	t.ledger.Open(c.key, c.booking)
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
-	err := t.apply(c, record{order: uint32(c.commit), bits: known})
-	switch t.ledger.close(); {
+	err := t.apply(c, ledger.Record{Order: uint32(c.commit), Bits: ledger.Known})
+	switch t.ledger.Close(); {
 	case err != nil:
 	case c.Outcome < schema.Duplicate:
 		c.clientNoted = c.clientNoted || t.clients.note(c.id, c.By, c.Cause)
 	case c.IsForeign():
 		t.turnedAway.note(c.id, turnedAwayAs(&c.Result), c.commit)
 	case c.Outcome == schema.Conflict:
-		t.ledger.addConflict(c.key, c.commit)
+		t.ledger.AddConflict(c.key, c.commit)
 	}
 	return err
 }
@@ -164,29 +169,31 @@ func (t *Tables) Revocations() schema.Revocations { return t.revoked.Fork() }
 // Passed implements Reader.
 func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
 
-func (t *Tables) record(k ids.Key) record { return t.ledger.get(k) }
+func (t *Tables) record(k ids.Key) ledger.Record { return t.ledger.Get(k) }
 
-func (t *Tables) conflicts(k ids.Key) []uint64 { return t.ledger.conflicts(k) }
+func (t *Tables) conflicts(k ids.Key) []uint64 { return t.ledger.Conflicts(k) }
 
-func (t *Tables) appendSlots(slots []fleet.Slot, k ids.Key, r record) []fleet.Slot {
-	if r.is(active | several) {
-		return t.appendHeld(slots, r, t.ledger.part(k, furtherSlots))
+func (t *Tables) appendSlots(slots []fleet.Slot, k ids.Key, r ledger.Record) []fleet.Slot {
+	if r.Is(ledger.Active | ledger.Several) {
+		return t.appendHeld(slots, r, t.ledger.Part(k, ledger.FurtherSlots))
 	}
 	return t.appendHeld(slots, r, "")
 }
 
-func (t *Tables) appendHeld(slots []fleet.Slot, r record, further string) []fleet.Slot {
-	if !r.is(active) {
+func (t *Tables) appendHeld(slots []fleet.Slot, r ledger.Record, further string) []fleet.Slot {
+	if !r.Is(ledger.Active) {
 		return slots
 	}
-	for slots = append(slots, t.grantAt(r.firstSlot())); further != ""; further = further[furtherSlotBytes:] {
-		slots = append(slots, t.grantAt(furtherSlot(further)))
+	for slots = append(slots, t.grantAt(r.FirstSlot())); further != ""; {
+		var next ledger.SlotRef
+		next, further = ledger.NextSlot(further)
+		slots = append(slots, t.grantAt(next))
 	}
 	return slots
 }
 
-func (t *Tables) grantAt(s slotRef) fleet.Slot {
-	return fleet.Slot{Window: t.calendars[s.resource].At(s.start).Window, Resource: s.resource, Choice: s.choice}
+func (t *Tables) grantAt(s ledger.SlotRef) fleet.Slot {
+	return fleet.Slot{Window: t.calendars[s.Resource].At(s.Start).Window, Resource: s.Resource, Choice: s.Choice}
 }
 
 func (t *Tables) claimant(n fleet.Number, w schema.Window, self ids.Key) ids.Key {
@@ -201,20 +208,20 @@ func (t *Tables) appendClaims(claims []calendar.Claim, n fleet.Number, w schema.
 	return t.calendars[n].AppendDuring(claims, w, limit)
 }
 
-func (t *Tables) setRecord(k ids.Key, r record) {
+func (t *Tables) setRecord(k ids.Key, r ledger.Record) {
 	t.writes.key(k)
-	t.ledger.set(k, r)
+	t.ledger.Set(k, r)
 }
 
-func (t *Tables) setBooking(k ids.Key, r record, released, granted []fleet.Slot) {
-	t.moveClaims(t.ledger.edit(k), k, r, released, granted)
-	t.ledger.done()
+func (t *Tables) setBooking(k ids.Key, r ledger.Record, released, granted []fleet.Slot) {
+	t.moveClaims(t.ledger.Edit(k), k, r, released, granted)
+	t.ledger.Done()
 }
 
 // moveClaims is setBooking for an entry that has been loaded.
-func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []fleet.Slot) {
+func (t *Tables) moveClaims(e *ledger.Entry, k ids.Key, r ledger.Record, released, granted []fleet.Slot) {
 	t.writes.booking(k, released, granted)
-	t.noteBooking(k, e.owner, r.owner, released, granted)
+	t.noteBooking(k, e.Owner, r.Owner, released, granted)
 	for _, g := range released {
 		if t.calendars[g.Resource].Remove(g.Start); g.Resource == t.gap.resource {
 			t.gap.at = -1
@@ -227,8 +234,8 @@ func (t *Tables) moveClaims(e *entry, k ids.Key, r record, released, granted []f
 		}
 		t.gap.at = -1
 	}
-	e.record = r
-	t.ledger.exchangeSlots(e, released, granted)
+	e.Record = r
+	t.ledger.ExchangeSlots(e, released, granted)
 }
 
 func (t *Tables) putMember(m *fleet.Member) {
@@ -241,7 +248,7 @@ func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r schema.Revoked) {
 	t.revoked.Add(r)
-	t.ledger.close()
+	t.ledger.Close()
 	t.doubtRevoked(&r.Revocation)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/ledger"
 )
 
 // Package booking tests whole histories against a model. These tests are of what its rules never ask for.
@@ -93,11 +94,11 @@ func TestALaterReleasesCauseAndAttributesAreApplied(t *testing.T) {
 func TestConflictsAreBounded(t *testing.T) {
 	s := New()
 	id := commit(t, s)
-	for n := range uint64(2 * ConflictsMax) {
+	for n := range uint64(2 * ledger.ConflictsMax) {
 		expect.Equal(t, "error", s.Apply(2+n, 1, 2+n, id, (&schema.Result{Outcome: schema.Conflict}).Encode()), nil)
 	}
 	known, _ := s.Lookup(id)
-	expect.Equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
+	expect.Equal(t, "conflicts", len(known.Conflicts), ledger.ConflictsMax)
 }
 
 func TestABatchStopsAtADoubleBooking(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A dispatcher may record that it has told a crew of a change, as by radio. That ends no change, since only the owner
@@ -15,7 +16,7 @@ import (
 // tellingsOf yields the NameHash of each owner that has been told of a booking, and the whole row that is kept for it.
 func (v *view) tellingsOf(k ids.Key) func(yield func(uint32, string) bool) {
 	return func(yield func(uint32, string) bool) {
-		for rows := schema.ReadRow(v.rows.extra(reports, k)); rows.Rest() != ""; {
+		for rows := schema.ReadRow(v.rows.extra(ledger.Reports, k)); rows.Rest() != ""; {
 			row := rows.Text()
 			in := schema.ReadRow(row)
 			if _, _ = in.Text(), in.Uint32(); !yield(in.Uint32(), row) {
@@ -33,7 +34,7 @@ func (v *view) putTelling(c *change, e *schema.Effect) {
 			rows = schema.AppendText(rows, row)
 		}
 	}
-	v.rows.setExtra(reports, k, schema.AppendText(rows, string(binary.AppendUvarint(schema.AppendText(nil, c.By), uint64(c.At)))+e.Note))
+	v.rows.setExtra(ledger.Reports, k, schema.AppendText(rows, string(binary.AppendUvarint(schema.AppendText(nil, c.By), uint64(c.At)))+e.Note))
 }
 
 // telling returns the one that covers a change as it stands, or nil.
@@ -70,8 +71,8 @@ func (v *view) covers(t *schema.Telling, k ids.Key, name string) bool {
 // Addressee implements Reader.
 func (v *view) Addressee(booking string, hash uint32) string {
 	k, r := v.find(booking)
-	if r.hasRow() && schema.NameHash(v.names.owners.Name(r.owner)) == hash {
-		return v.names.owners.Name(r.owner)
+	if r.HasRow() && schema.NameHash(v.names.owners.Name(r.Owner)) == hash {
+		return v.names.owners.Name(r.Owner)
 	}
 	for h := range heads(v.rows.notices(k)) {
 		if name := v.names.owners.Name(h.owner); schema.NameHash(name) == hash {

@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // A view can lack what decides how a booking stands. Either a result ahead of the log has taken a slot from it, and only a
@@ -37,19 +38,19 @@ func (o *Overlay) noteForgotten(c *change) {
 
 // noteDisplaced lists the tentative steps that have made or edited k, which has just lost a slot.
 func (o *Overlay) noteDisplaced(k ids.Key) {
-	note := func(r record) {
-		if r.is(tentative) {
-			o.displaced = append(o.displaced, int(r.order))
+	note := func(r ledger.Record) {
+		if r.Is(ledger.Tentative) {
+			o.displaced = append(o.displaced, int(r.Order))
 		}
 	}
 	r := o.record(k)
 	note(r)
-	for edit, left := r.version, o.versions.len; edit != 0 && left > 0; left-- {
+	for edit, left := r.Version, o.versions.len; edit != 0 && left > 0; left-- {
 		v := o.version(ids.Key(edit - 1))
 		if v == nil {
 			return
 		}
-		note(v.record)
+		note(v.Record)
 		edit = v.over
 	}
 }
@@ -65,7 +66,7 @@ func (v *view) listedKind(c finding, kind schema.ChangeKind, cause schema.Cause)
 		return kind
 	}
 	status, now := v.standingFor(c.key, v.names.owners.Name(c.owner))
-	lacks, mayStand := v.undecided[c.key], status == schema.StatusActive || !v.rows.record(c.key).hasRow()
+	lacks, mayStand := v.undecided[c.key], status == schema.StatusActive || !v.rows.record(c.key).HasRow()
 	// The row and the notice may be of different steps.
 	belied, unfounded := kind.HoldsNothing() && status == schema.StatusActive && len(now) > 0, !kind.HoldsNothing() && len(now) == 0
 	switch {

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -61,7 +62,7 @@ func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after Cursor, limit
 	for w := range s.byPriority(after) {
 		first, known := described[w.item.request]
 		if !known {
-			s.spend(1 + fold.Work(s.names.owners.Labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book)))
+			s.spend(1 + fold.Work(s.names.owners.Labels(w.item.owner).Incident, s.rows.extra(ledger.Requests, w.item.book)))
 			if s.isFilled(w.item) {
 				continue
 			}
@@ -273,9 +274,9 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 	} else if !s.names.numbered {
 		return false
 	}
-	row.ID, row.Request = s.names.ids.ID(w.sibling), s.rows.extra(requests, w.sibling)
+	row.ID, row.Request = s.names.ids.ID(w.sibling), s.rows.extra(ledger.Requests, w.sibling)
 	filler, filled := s.rival(&row, true)
-	if filled && s.tables.holder(filler).is(active) {
+	if filled && s.tables.holder(filler).Is(ledger.Active) {
 		w.sibling = filler
 	}
 	return filled
@@ -294,7 +295,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		read[name] = q.IsStored()
 		for _, q.Want = range append(q.Others, q.Want) {
 			// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
-			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.hasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
+			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.HasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
 				open = append(open, openRow{q, book, s.names.owners.Label(names.Labels{Labels: q.Labels})})
 			}
 		}
@@ -323,7 +324,7 @@ func (s *unfilledSearch) describing(request uint64) *openRow {
 	}
 	for _, q := range s.open(request) {
 		// A book that has been revived has its unit, whatever its labels are by now.
-		if s.selects(q.labels) && s.rows.record(q.book).status != schema.StatusActive && (s.Kind == "" || slices.ContainsFunc(q.Asked, ofKind)) {
+		if s.selects(q.labels) && s.rows.record(q.book).Status != schema.StatusActive && (s.Kind == "" || slices.ContainsFunc(q.Asked, ofKind)) {
 			return &q
 		}
 	}

@@ -23,7 +23,7 @@ func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, 
 			return units, looked
 		}
 		for _, c := range claims {
-			o := v.rows.record(c.Booking).owner
+			o := v.rows.record(c.Booking).Owner
 			match, known := matches[o]
 			if !known {
 				match = v.names.owners.Key(o, names.ByIncident) == incident

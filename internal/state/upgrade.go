@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 )
 
 // Results of rules levels 1 and 2 are signed, and so stay in the log as they are. They give differences and not
@@ -173,7 +174,7 @@ func (v *view) oldOutages(k ids.Key, named string) []uint32 {
 	v.eachOutage(v.slotsOf(k, v.rows.record(k)), func(o fleet.Outage, w *schema.ServiceWindow) {
 		if w == nil {
 			return
-		} else if _, r := v.find(w.ID); r.is(known) && !r.is(tentative) && r.order <= through {
+		} else if _, r := v.find(w.ID); r.Is(ledger.Known) && !r.Is(ledger.Tentative) && r.Order <= through {
 			outages = append(outages, o.Hash)
 		}
 	})

@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/tape"
 )
 
@@ -40,9 +41,9 @@ func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 		return s, false
 	}
 	if len(s.slots) > 0 {
-		s.status = schema.StatusActive
-	} else if s.is(known | cancelled) {
-		s.status = schema.StatusCancelled
+		s.Status = schema.StatusActive
+	} else if s.Is(ledger.Known | ledger.Cancelled) {
+		s.Status = schema.StatusCancelled
 	}
 	for in.Rest() != "" {
 		old := readOldNotice(&in)
@@ -50,7 +51,7 @@ func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 		n.Labels, n.By = v.names.owners.Labels(v.names.owners.FromPortable(in.Text())), v.names.owners.Name(v.names.owners.FromPortable(in.Text()))
 		_, end := in.Uint32(), min(schema.Minute(in.Uint32()), schema.MinuteMax)
 		// The row doesn't say when the notice was made. A mark must replace it at a voter too, which knows that.
-		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure || old.namesNoSlot() {
+		if a.Commit = max(v.Base(), uint64(s.Order), 1); old.unsure || old.namesNoSlot() {
 			a.Until = max(a.Until, end)
 		}
 		n.Answers = []schema.Answer{a}
@@ -66,8 +67,8 @@ func (v *view) readOldRecord(in schema.RowReader) (s oldRecord, ok bool) {
 
 // finishOldRecord is for when the other rows are in. Only the book that is its version shows that a booking was diverted.
 func (v *view) finishOldRecord(s *oldRecord) {
-	if r := v.rows.record(s.Key); r.status == schema.StatusCancelled && r.version != 0 && v.rows.record(ids.Key(r.version-1)).isBooking() {
-		r.status = schema.StatusDiverted
+	if r := v.rows.record(s.Key); r.Status == schema.StatusCancelled && r.Version != 0 && v.rows.record(ids.Key(r.Version-1)).IsBooking() {
+		r.Status = schema.StatusDiverted
 		v.rows.setRecord(s.Key, r)
 	}
 	for _, n := range s.notices {
@@ -81,8 +82,8 @@ func (v *view) recall(rows string) {
 	for in := schema.ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
 		s, ok := v.readOldRecord(schema.ReadRow(in.Text()))
 		had := v.rows.record(s.Key)
-		forgotten := uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.ID(s.Key)) != No && !had.hasRow() && !had.is(tentative)
-		if ok && (!s.is(known) || forgotten) && v.restore(&s.spelledRecord) {
+		forgotten := uint64(s.Order) <= v.Base() && v.Forgot(v.names.ids.ID(s.Key)) != No && !had.HasRow() && !had.Is(ledger.Tentative)
+		if ok && (!s.Is(ledger.Known) || forgotten) && v.restore(&s.spelledRecord) {
 			restored = append(restored, s)
 		}
 	}

@@ -84,7 +84,7 @@ type looseWant struct {
 
 // appendWant appends a want for a base. It begins with the commit of its book, which only earlier releases read.
 func (t *Tables) appendWant(b []byte, w *wantRow) []byte {
-	b = schema.AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).order)), t.names.ids.ID(w.booking))
+	b = schema.AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).Order)), t.names.ids.ID(w.booking))
 	return schema.AppendText(schema.AppendText(b, t.names.owners.Portable(w.owner)), w.fields)
 }
 

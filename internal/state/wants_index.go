@@ -12,6 +12,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 )
 
@@ -134,7 +135,7 @@ func (v *view) requestOf(row *wantRow) uint64 {
 
 // numberOf returns the number of a booking's request. It is good until the next change.
 func (v *view) numberOf(k ids.Key) string {
-	if given := v.rows.extra(requests, k); given != "" {
+	if given := v.rows.extra(ledger.Requests, k); given != "" {
 		return given
 	}
 	return v.names.ids.ID(k)

@@ -1,4 +1,4 @@
-package state
+package ledger
 
 // Spilling only frees memory, and takes a tenth of the time of a flood. So it is put off while a camp waits for its
 // results, and one sweep through the chunks makes up for it. journal/doing-less-in-a-flood.md has the figures.
@@ -10,34 +10,33 @@ type arrears struct {
 	unswept int    // so many of the first chunks are yet to be looked at
 }
 
-// putOffMax commits of the usual traffic leave about 45 MB of dead records.
-const putOffMax = 4 << 20
+// PutOffMax commits of the usual traffic leave about 45 MB of dead records.
+const PutOffMax = 4 << 20
 
-// PaceSpilling is to be called several times a second, and changes no answer. In a flood of commits it puts
-// spilling off. Otherwise it spends a few milliseconds on any that is owed.
-func (t *Tables) PaceSpilling(flood bool) {
-	l := &t.ledger
+// Pace puts spilling off in a flood, for up to PutOffMax commits. Otherwise it spends a few milliseconds on any that is owed.
+// Head is the last commit.
+func (l *Ledger) Pace(flood bool, head uint64, onSpill SpilledFunc) {
 	if !flood || l.calmAt == 0 {
-		l.calmAt = t.head
+		l.calmAt = head
 	}
 	wasPutOff := l.putOff
-	if l.putOff = flood && t.head < l.calmAt+putOffMax; l.putOff {
+	if l.putOff = flood && head < l.calmAt+PutOffMax; l.putOff {
 		return
 	} else if wasPutOff {
 		l.beginSweep()
 	}
-	l.sweepSome(t.names.ids.DropSpilled)
+	l.sweepSome(onSpill)
 }
 
 // beginSweep leaves out the young chunks, which will be due as they grow old.
-func (l *ledger) beginSweep() {
+func (l *Ledger) beginSweep() {
 	if l.unswept = len(l.chunks); !l.Eager {
 		l.unswept = max(l.unswept-youngChunks, 0)
 	}
 }
 
 // sweepSome spills some chunks. After the last it closes the gaps that they have left in the arena.
-func (l *ledger) sweepSome(onSpill spilledFunc) {
+func (l *Ledger) sweepSome(onSpill SpilledFunc) {
 	const chunksEach, chunksPerMove = 128, 8
 	left := chunksEach
 	for ; left > 0 && l.unswept > 0; l.unswept-- {

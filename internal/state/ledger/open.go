@@ -1,4 +1,4 @@
-package state
+package ledger
 
 import (
 	"emberline/internal/mem"
@@ -11,7 +11,7 @@ import (
 
 // An openEntry is zero while it is not in use.
 type openEntry struct {
-	entry
+	Entry
 	keyPlusOne ids.Key
 	changed    bool
 }
@@ -23,40 +23,40 @@ type openEntries struct {
 	texts        []byte    // of the parts that have been set in those
 }
 
-// open takes the keys that the next effects are about. Either may be None.
-func (l *ledger) open(own, booking ids.Key) {
+// Open takes the keys that the next effects are about. Either may be None.
+func (l *Ledger) Open(own, booking ids.Key) {
 	l.openOne(&l.booking, booking)
 	if own != booking {
 		l.openOne(&l.own, own)
 	}
 }
 
-func (l *ledger) openOne(e *openEntry, k ids.Key) {
-	if k != ids.None && !l.isSpilled(k) { // most commits that name a spilled id don't read its record
-		l.load(k, &e.entry)
+func (l *Ledger) openOne(e *openEntry, k ids.Key) {
+	if k != ids.None && !l.IsSpilled(k) { // most commits that name a spilled id don't read its record
+		l.Load(k, &e.Entry)
 		e.keyPlusOne = k + 1
 	}
 }
 
-// close stores what has changed since open.
-func (l *ledger) close() {
+// Close stores what has changed since open.
+func (l *Ledger) Close() {
 	l.closeOne(&l.own)
 	l.closeOne(&l.booking)
 	l.texts = l.texts[:0]
 }
 
-func (l *ledger) closeOne(e *openEntry) {
+func (l *Ledger) closeOne(e *openEntry) {
 	if e.keyPlusOne == 0 {
 		return
 	} else if e.changed {
-		l.store(e.keyPlusOne-1, &e.entry)
+		l.Store(e.keyPlusOne-1, &e.Entry)
 	}
-	e.reset()
+	e.Reset()
 	e.keyPlusOne, e.changed = 0, false
 }
 
 // opened returns nil for a key that is not open. For None it may return an entry that is zero.
-func (l *ledger) opened(k ids.Key) *openEntry {
+func (l *Ledger) opened(k ids.Key) *openEntry {
 	if l.booking.keyPlusOne == k+1 {
 		return &l.booking
 	} else if l.own.keyPlusOne == k+1 {
@@ -65,32 +65,33 @@ func (l *ledger) opened(k ids.Key) *openEntry {
 	return nil
 }
 
-// edit returns the entry of a key, for the caller to change. It must call done before it reads or edits any other.
-func (l *ledger) edit(k ids.Key) *entry {
+// Edit returns the entry of a key, for the caller to change. It must call done before it reads or edits any other.
+func (l *Ledger) Edit(k ids.Key) *Entry {
 	e := l.opened(k)
 	if e == nil {
 		e = &l.passing
-		l.load(k, &e.entry)
+		l.Load(k, &e.Entry)
 		e.keyPlusOne = k + 1
 	}
 	e.changed = true
-	return &e.entry
+	return &e.Entry
 }
 
-func (l *ledger) done() {
+// Done follows each Edit.
+func (l *Ledger) Done() {
 	if l.passing.changed {
 		l.closePassing()
 	}
 }
 
-func (l *ledger) closePassing() {
+func (l *Ledger) closePassing() {
 	if l.closeOne(&l.passing); l.own.keyPlusOne|l.booking.keyPlusOne == 0 {
 		l.texts = l.texts[:0]
 	}
 }
 
 // keep returns the text that has been appended to l.texts. It lasts for as long as any entry is open.
-func (l *ledger) keep(texts []byte) string {
+func (l *Ledger) keep(texts []byte) string {
 	from := len(l.texts)
 	l.texts = texts
 	return mem.Frozen(texts[from:])

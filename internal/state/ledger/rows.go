@@ -1,4 +1,4 @@
-package state
+package ledger
 
 import (
 	"encoding/binary"
@@ -29,9 +29,9 @@ const (
 	choiceShift   = ownerShift + ownerBits
 	resourceShift = choiceShift + rowChoiceBits
 
-	rowFlags                    = several | known | active | cancelled
+	rowFlags                    = Several | Known | Active | Cancelled
 	shortAnnex, shortAnnexBytes = 1 << 31, 8 // the former is set in its address
-	hasAnnex                    = tentative  // which no committed record is
+	hasAnnex                    = Tentative  // which no committed record is
 
 	// oversized is the status of a row whose record has a field that is too large, and so is wholly in the annex.
 	oversized schema.Status = 1<<statusBits - 1
@@ -64,7 +64,7 @@ func (p *ledgerPage) offset(k ids.Key, wide bool) int {
 }
 
 // row returns nil for a key that has none, as for None.
-func (l *ledger) row(k ids.Key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
+func (l *Ledger) row(k ids.Key) (row *[rowBytes]byte, head *[pageHeadBytes]byte) {
 	if n := int(k / ids.PageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
 		at := l.arena.pointer(l.pages[n].rows)
 		return (*[rowBytes]byte)(unsafe.Add(at, l.pages[n].offset(k, l.chunks[k/chunkSize].isWide(n)))), (*[pageHeadBytes]byte)(at)
@@ -72,12 +72,12 @@ func (l *ledger) row(k ids.Key) (row *[rowBytes]byte, head *[pageHeadBytes]byte)
 	return nil, nil
 }
 
-// isBlank reports whether a key has nothing at all.
-func (l *ledger) isBlank(k ids.Key) bool {
+// IsBlank reports whether a key has nothing at all.
+func (l *Ledger) IsBlank(k ids.Key) bool {
 	if row, _ := l.row(k); row != nil {
 		return little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0
 	}
-	return !l.isSpilled(k)
+	return !l.IsSpilled(k)
 }
 
 // fourthWord needs a row of a wide page.
@@ -86,7 +86,7 @@ func fourthWord(row *[rowBytes]byte) []byte {
 }
 
 // keysWith returns those of a page that have rows, and just the wanted ones of some flags.
-func (l *ledger) keysWith(n int, flags, wanted byte) (found uint32) {
+func (l *Ledger) keysWith(n int, flags, wanted byte) (found uint32) {
 	p, size := &l.pages[n], rowsEnd(1, l.chunks[n/pagesPerChunk].isWide(n))-pageHeadBytes
 	if p.rows == 0 {
 		return 0
@@ -105,15 +105,15 @@ func fromBase(distance, base uint32) uint32 { return distance + base&uint32(-int
 // toBase gives a huge number for a value that is not above the base.
 func toBase(v, base uint32) uint64 { return (uint64(v-base-1) + 1) & uint64(-int64(v)>>63) }
 
-func (c *chunk) readFirstWord(row *[rowBytes]byte, r *record) {
+func (c *chunk) readFirstWord(row *[rowBytes]byte, r *Record) {
 	first := little.Uint64(row[:])
-	r.bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
-	r.owner, r.status = names.Owner(field(first, ownerShift, ownerBits)), schema.Status(field(first, rowFlagBits, statusBits))
-	r.start = schema.Minute(fromBase(field(first, startShift, startBits), c.start))
+	r.Bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
+	r.Owner, r.Status = names.Owner(field(first, ownerShift, ownerBits)), schema.Status(field(first, rowFlagBits, statusBits))
+	r.Start = schema.Minute(fromBase(field(first, startShift, startBits), c.start))
 }
 
 // read fills a zero record, unless that is spilled. It returns the address of any annex, a bit for each part in that, and where those begin.
-func (l *ledger) read(k ids.Key, r *record) (annex address, parts uint32, at int) {
+func (l *Ledger) read(k ids.Key, r *Record) (annex address, parts uint32, at int) {
 	row, head := l.row(k)
 	if row == nil || little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0 { // as that of a new id is
 		return 0, 0, 0
@@ -125,23 +125,23 @@ func (l *ledger) read(k ids.Key, r *record) (annex address, parts uint32, at int
 			return annex, parts, at
 		}
 		short := little.Uint64(l.arena.read(annex))
-		third, r.version, at = uint32(short), uint32(short>>32), shortAnnexBytes
+		third, r.Version, at = uint32(short), uint32(short>>32), shortAnnexBytes
 	}
-	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / ids.PageSize)) {
+	if r.Seq, r.Order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / ids.PageSize)) {
 		fourth := little.Uint32(fourthWord(row))
-		r.source, r.order = names.SourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
-		r.seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
+		r.Source, r.Order = names.SourceNumber(fourth%(1<<sourceBits)), r.Order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
+		r.Seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
 	}
-	if r.seq != 0 {
-		r.source, r.seq = r.source^names.SourceNumber(little.Uint32(head[:])), r.seq+little.Uint32(head[4:])
+	if r.Seq != 0 {
+		r.Source, r.Seq = r.Source^names.SourceNumber(little.Uint32(head[:])), r.Seq+little.Uint32(head[4:])
 	}
-	r.order = fromBase(r.order, c.order)
+	r.Order = fromBase(r.Order, c.order)
 	return annex, 0, at
 }
 
 // storeRecord writes a row, and an annex if the entry has parts, which then take so many bytes with its head, or needs one otherwise.
 // It returns the room there for the parts.
-func (l *ledger) storeRecord(k ids.Key, r *record, parts uint32, size int) (room []byte) {
+func (l *Ledger) storeRecord(k ids.Key, r *Record, parts uint32, size int) (room []byte) {
 	n := int(k / ids.PageSize)
 	if n >= len(l.pages) || !l.pages[n].hasRow(k) {
 		l.makeRow(k)
@@ -150,32 +150,32 @@ func (l *ledger) storeRecord(k ids.Key, r *record, parts uint32, size int) (room
 	if c.order == 0 || c.start == 0 {
 		c.setBases(r)
 	}
-	if c.noteOrder(r); r.isDead() {
+	if c.noteOrder(r); r.IsDead() {
 		if c.dead++; c.dead >= deadMin || l.Eager {
 			l.noteDeath(int(k/chunkSize), r)
 		}
 	}
-	p.noticed = p.noticed&^(1<<(k%ids.PageSize)) | parts>>noticeList&1<<(k%ids.PageSize)
+	p.noticed = p.noticed&^(1<<(k%ids.PageSize)) | parts>>Notices&1<<(k%ids.PageSize)
 	const fitting = (1<<resourceBits-1)<<(flagBits+choiceBits) | (1<<rowChoiceBits-1)<<flagBits | rowFlags
-	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
-	isOversized := start>>startBits|uint64(uint32(r.owner>>ownerBits)|uint32(r.source>>annexSourceBits)|r.bits&^fitting) != 0 || r.status >= oversized
+	start, slot, first := toBase(uint32(r.Start), c.start), r.FirstSlot(), uint64(r.Bits&rowFlags)
+	isOversized := start>>startBits|uint64(uint32(r.Owner>>ownerBits)|uint32(r.Source>>annexSourceBits)|r.Bits&^fitting) != 0 || r.Status >= oversized
 	if isOversized {
 		first |= uint64(oversized) << rowFlagBits
 	} else {
-		first |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift | uint64(slot.choice)<<choiceShift | uint64(slot.resource)<<resourceShift
+		first |= uint64(r.Status)<<rowFlagBits | start<<startShift | uint64(r.Owner)<<ownerShift | uint64(slot.Choice)<<choiceShift | uint64(slot.Resource)<<resourceShift
 	}
 	fits, head, wide := !isOversized && parts == 0, l.arena.writable(p.rows), c.isWide(n)
 	var third, fourth uint32
 	if fits {
 		third, fourth, fits = laterWords(r, c, (*[pageHeadBytes]byte)(head)[:])
 	}
-	if !fits || r.version != 0 && fourth != 0 && !wide {
+	if !fits || r.Version != 0 && fourth != 0 && !wide {
 		var at address
 		at, room = l.newAnnex(r, isOversized, parts, size)
 		first, third = first|hasAnnex, uint32(at)
-	} else if r.version != 0 {
+	} else if r.Version != 0 {
 		at := l.arena.take(shortAnnexBytes)
-		little.PutUint64((*[shortAnnexBytes]byte)(l.arena.writable(at))[:], uint64(r.version)<<32|uint64(third))
+		little.PutUint64((*[shortAnnexBytes]byte)(l.arena.writable(at))[:], uint64(r.Version)<<32|uint64(third))
 		first, third = first|hasAnnex, uint32(at)|shortAnnex
 	} else if fourth != 0 && !wide {
 		l.moveRows(n, p.spilled, true)
@@ -190,8 +190,8 @@ func (l *ledger) storeRecord(k ids.Key, r *record, parts uint32, size int) (room
 }
 
 // laterWords returns the end of a row that has no annex. The first record with a source sets the page's head.
-func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bool) {
-	order, source, seq := toBase(r.order, c.order), uint32(r.source), r.seq
+func laterWords(r *Record, c *chunk, head []byte) (third, fourth uint32, fits bool) {
+	order, source, seq := toBase(r.Order, c.order), uint32(r.Source), r.Seq
 	if fits = order>>(orderBits+highOrderBits) == 0; source|seq != 0 {
 		if little.Uint64(head) == 0 && source != 0 {
 			const slack = 64 // for an id that has overtaken others
@@ -199,13 +199,13 @@ func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bo
 		}
 		const half = 1 << (seqBits + highSeqBits - 1)
 		source, seq = source^little.Uint32(head), seq-little.Uint32(head[4:])
-		fits = fits && r.source != 0 && source>>sourceBits == 0 && seq != 0 && seq+half < 2*half
+		fits = fits && r.Source != 0 && source>>sourceBits == 0 && seq != 0 && seq+half < 2*half
 	}
 	return uint32(order)<<seqBits | seq%(1<<seqBits), source | uint32(order>>orderBits)<<sourceBits | seq>>seqBits<<(32-highSeqBits), fits
 }
 
 // makeRow is for a key that has none. One that was spilled gets a row again.
-func (l *ledger) makeRow(k ids.Key) {
+func (l *Ledger) makeRow(k ids.Key) {
 	n := int(k / ids.PageSize)
 	for n >= len(l.pages) {
 		l.grow()
@@ -216,24 +216,24 @@ func (l *ledger) makeRow(k ids.Key) {
 }
 
 // noteDeath makes a chunk due if it now has enough dead records. A sweep finds those of a flood.
-func (l *ledger) noteDeath(number int, r *record) {
-	if c := &l.chunks[number]; !l.putOff && (c.wantsSpilling() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0) {
+func (l *Ledger) noteDeath(number int, r *Record) {
+	if c := &l.chunks[number]; !l.putOff && (c.wantsSpilling() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.Order%eagerEvery == 0) {
 		l.due = append(l.due, number)
 	}
 }
 
 // setBases makes them odd, since zero says that there is none yet. They may wrap around.
-func (c *chunk) setBases(r *record) {
-	if c.order == 0 && r.order != 0 {
-		c.order = r.order - 2 | 1
+func (c *chunk) setBases(r *Record) {
+	if c.order == 0 && r.Order != 0 {
+		c.order = r.Order - 2 | 1
 	}
-	if c.start == 0 && r.start != 0 {
-		c.start = uint32(r.start) - 1<<(startBits-1) | 1
+	if c.start == 0 && r.Start != 0 {
+		c.start = uint32(r.Start) - 1<<(startBits-1) | 1
 	}
 }
 
 // moveRows gives a page a new block, with rows for all but some keys. A page that is wide stays so.
-func (l *ledger) moveRows(n int, spilled uint32, wide bool) {
+func (l *Ledger) moveRows(n int, spilled uint32, wide bool) {
 	p, c := &l.pages[n], &l.chunks[n/pagesPerChunk]
 	moved, wasWide := ledgerPage{spilled: spilled, noticed: p.noticed}, c.isWide(n)
 	if ^spilled != 0 {
