@@ -46,6 +46,12 @@ In the second run nothing was committed for 79% of the time of the faults, and f
 
 Both runs "use a new effect" by the stand-in's operation, which is none at level 5. So only the runbook's test has 0.3.1 stop at a commit under load.
 
+## A fresh clone
+
+At ed3b0974 the README's demo ran. Outside the checkout, each of these then made a final booking: the program from a git URL, from the release's archive and from its Debian package; the TypeScript and Python libraries from their packages and from a git URL; and the Go library from a clone. Go's module has no host in its name, so it takes a `replace`, as the guide says.
+
+Of the direct requirements without a tag, the TOML library moved to a release. `pprof` and the fork of `quic-go` list none. Tagged libraries with a later minor release stayed: CEL's costs enter results, and the others had no fault that we had met.
+
 ## The second reading
 
 The reader wrote none of these changes.
@@ -53,7 +59,7 @@ The reader wrote none of these changes.
 | change | verdict |
 |-|-|
 | `judgeNeedless` in `check` skipped any booking of which a dispatcher had told. | **Looser.** A new lie lists an acknowledged change that was also told, and that judge missed it. A `told` now excuses a listing only if it had other slots, and was not replaced by the owner's mark. On a record of 61,309 commits that judges 194 more cases, with no objection. |
-| `overLimitWithHoldsOpen` replaced `overLimitInOwnHold`. | **Stricter in one way, looser in another.** It rightly demands that the write would fail with its holds open. But a limit at any fallback then excused the cause `over_limit`, which belongs to the wanted unit. A fallback now counts only if a need names no unit. The same record passes. The test beside it, for units outside a hold, still takes any fallback's limit, as it always has. |
+| `overLimitWithHoldsOpen` replaced `overLimitInOwnHold`. | **Stricter in one way, looser in another.** It rightly demands that the write would fail with its holds open. But a limit at any fallback then excused the cause `over_limit`, which belongs to the wanted unit. A fallback now counts only if a need names no unit. The same record passes, and takes that excuse five times. The test beside it, for units outside a hold, still takes any fallback's limit, as it always has. |
 | The simulation judges a resource with its attributes as one row. | **Stricter.** It is again the line of 0.3.1, and a mixture of two commits no longer passes. The new test in `state/attributes_test.go` only adds. |
 | Three tests of receipts run in the stage `alone`. | **As strict.** Limits, workload and assertions are the same, and both patterns of `.ci/run` come from one variable, so none is left out. Other tests' load was never part of what they show. |
 | Schemathesis allows `list-warnings` a 400. | **Needed, but looser.** JSON Schema can't say that a window ends after it starts, and six other lists have that exception. But no test would have seen a good parameter refused. One now sends nine good queries, and the empty window. |
