@@ -13,6 +13,9 @@ import (
 	"emberline/internal/lab/torture"
 )
 
+// starvedS is a wait for a processor that can add up to a late answer, since each request has several such waits.
+const starvedS = 0.25
+
 type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
 	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
@@ -60,6 +63,9 @@ func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
 	}
 	if s := report.Stalls; s != nil {
 		fmt.Printf("Nothing was committed for %.0f%% of the time of the faults, and for %.0f%% while a sound majority of the voters was linked.\n", 100*s.Share, 100*s.AtMajority)
+	}
+	if report.Violations > 0 && report.StarvedS >= starvedS {
+		fmt.Printf("The clients waited up to %.1f s for a processor, so a late answer may not be a replica's fault. Use more cores, or a lower --rate.\n", report.StarvedS)
 	}
 	if report.Inconclusive != "" {
 		fmt.Println(report.Inconclusive)

@@ -37,7 +37,8 @@ type line struct {
 
 func newLine(token string, record *history.Recorder, clients int) *line {
 	// Idle connections are dropped here well before a replica would, which could lose a request in between.
-	transport := &http.Transport{MaxIdleConnsPerHost: clients, IdleConnTimeout: 10 * time.Second}
+	// A replica gives one that has never been used only 10 s.
+	transport := &http.Transport{MaxIdleConnsPerHost: clients, IdleConnTimeout: 5 * time.Second}
 	return &line{http: &http.Client{Transport: transport, Timeout: answerWait}, token: token, record: record}
 }
 

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -58,6 +59,8 @@ type Report struct {
 	Stalls *Stalls `json:"stalls,omitempty"`
 	// Drills gives the seconds that each drill took.
 	Drills map[string]float64 `json:"drills,omitempty"`
+	// StarvedS is the longest that a goroutine of the run itself waited for a processor, during the load. The record takes that for a replica's delay.
+	StarvedS float64 `json:"starved_s"`
 	// Unsent counts writes that were due while every client was waiting for an answer.
 	Unsent int `json:"unsent"`
 }
@@ -186,7 +189,21 @@ func (t *trial) storm(ctx context.Context, load *load, vandal *vandal) (err erro
 		}
 	}
 	crews.Wait()
+	t.report.StarvedS = longestStarved()
 	return errors.Join(err, ctx.Err())
+}
+
+// longestStarved returns, in seconds, the longest that a goroutine of this process has waited to run. The runtime samples those waits.
+func longestStarved() (longest float64) {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	waits := sample[0].Value.Float64Histogram()
+	for i, count := range waits.Counts {
+		if count > 0 {
+			longest = max(waits.Buckets[i], 0)
+		}
+	}
+	return longest
 }
 
 // judge checks the record. A run whose final log could not be read is judged all the same, since the
