@@ -99,9 +99,16 @@ func (s *story) unitsBy(w *word, name string, m minute) []string {
 // No such commit brings back a crew that has stopped work, and one that leaves the booking with another crew is no news for this one.
 func (s *story) holds(w *word, a aspect, m minute) bool {
 	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
-		news := r.labels[owner] == w.to || r.changes.has(owner)
+		news := r.labels[owner] == w.to && !(a == theSlots && s.knewOf(w, &r)) || r.changes.has(owner)
 		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
 	}))
+}
+
+// knewOf reports whether a crew had acknowledged the slots of a row before it had a word, while their write was still waiting.
+func (s *story) knewOf(w *word, r *row) bool {
+	return slices.ContainsFunc(s.words, func(seen word) bool {
+		return seen.acknowledges && seen.to == w.to && seen.made.Before(w.made) && !seen.made.Before(r.made) && slices.Equal(seen.slots, r.slots)
+	})
 }
 
 // rowAt returns the last row of an owner that was committed by a minute, or nil.

@@ -47,6 +47,7 @@ type row struct {
 	slots     []slot
 	labels    labels
 	by        string
+	made      time.Time // its write
 	committed time.Time
 	changes   aspects // in which it differs from the row before
 }
@@ -162,7 +163,7 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 	case shown.Outcome == client.Pending && result.Outcome == client.Rejected && wasAwaited(e):
 		b.add(w.givingNothing(client.Rejected))
 	case shown.Outcome == client.Pending && result.Cause != client.NotChosen:
-		b.takePending(w, t.fleet.firstChoices(needs), result)
+		b.takePending(w, append(t.fleet.firstChoices(needs), uncut(result.Slots, needs)...), result)
 	default:
 		b.add(w.givingNothing(shown.Outcome))
 	}
@@ -177,6 +178,16 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 // wasAwaited reports whether a copy committed while its client was waiting for that, and so was answered with its result.
 func wasAwaited(e *client.Entry) bool {
 	return e.CommittedAt.Sub(e.AcceptedAt) < time.Duration(e.WaitSeconds)*time.Second && e.WaitSeconds > 0
+}
+
+// uncut returns, at their full length, the slots of some needs that a late commit has cut short. A tentative result may have had all that time.
+func uncut(granted []client.Slot, needs []client.Need) (slots []client.Slot) {
+	for i, s := range granted[:min(len(granted), len(needs))] {
+		if start := s.End.Add(-needs[i].End.Sub(needs[i].Start)); s.Choice > 0 && start.Before(s.Start) {
+			slots = append(slots, client.Slot{Resource: s.Resource, Start: start, End: s.End})
+		}
+	}
+	return slots
 }
 
 // takePending records a write that its replica could not decide. Unless the crew acknowledges a change, nobody knows what it did then.
@@ -337,7 +348,7 @@ func (b *record) rowLabelled(sum uint32) *row {
 // takeRow records how a commit has left a booking.
 func (t *Sheet) takeRow(e *client.Entry, s client.Stated) {
 	b := t.record(s.ID)
-	r := row{slots: slotsOf(s.Slots), labels: labels{s.Owner, s.Crew, s.Incident}, by: t.wordOf(e).by, committed: e.CommittedAt}
+	r := row{slots: slotsOf(s.Slots), labels: labels{s.Owner, s.Crew, s.Incident}, by: t.wordOf(e).by, made: madeAt(e), committed: e.CommittedAt}
 	was := row{labels: r.labels}
 	if len(b.rows) > 0 {
 		was = b.rows[len(b.rows)-1]

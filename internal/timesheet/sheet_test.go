@@ -501,3 +501,24 @@ func TestTheLogSaysWhichAnswerACrewHasHeard(t *testing.T) {
 		}, "Cedar A6-9, Cedar B6-9 shown_then_lost, Cedar A9-18 shown_then_lost, Cedar B9-18"},
 	})
 }
+
+func TestWhatACrewMayHaveReadInADarkCamp(t *testing.T) {
+	extended := logged{Write: amend, by: "hq", site: "creek", made: 7, committed: 12, shown: "A6-20", holds: "A6-20"}
+	swapped := logged{Write: amend, made: 9, committed: 15, shown: "B9-18 A6-9", holds: "B15-18 A6-15"}
+	check(t, 0, map[string]sample{
+		"an edit that it had acknowledged doesn't undo its own later one": {[]logged{
+			booked, extended, {Write: seen, site: "creek", shown: "A6-20", made: 8, committed: 12}, swapped,
+		}, "Cedar A6-9, Cedar A9-12 held_unseen, Cedar B9-18, Cedar A12-20 shown_then_lost"},
+	})
+
+	e := logged{Write: book, made: 5, committed: 9, answer: client.Pending, holds: "B9-18"}.entry(0)
+	e.Result.Slots[0].Choice = 1
+	var sheet Sheet
+	sheet.Follow(e)
+	lines := sheet.Lines(oClock(23))
+	if !slices.ContainsFunc(lines, func(l Line) bool {
+		return l.Resource == "B" && !l.Paid && l.Start.Equal(oClock(6)) && l.End.Equal(oClock(9))
+	}) {
+		t.Errorf("the hours of a pending book's fallback before its commit are not listed: %+v", lines)
+	}
+}
