@@ -31,6 +31,8 @@ type Phases struct {
 	Settled  Progress `json:"settled"`
 	// ByTheSecond is the commits that the voters made in each second.
 	ByTheSecond []uint64 `json:"commits_by_second"`
+	// OfficeP99 is the offices' p99 to a final result in each second.
+	OfficeP99 []float64 `json:"office_final_p99_ms_by_second"`
 }
 
 // reportPhases takes the last commit of each camp's backlog, and the last of all.
@@ -54,6 +56,7 @@ func (s *absenceRun) reportPhases(own map[*CampReport]uint64, all uint64, settle
 		Told:        over(func(c *CampReport) time.Duration { return after(c.LastResultS) }),
 		Settled:     over(func(c *CampReport) time.Duration { return after(c.SettledS) }),
 		ByTheSecond: s.monitor.commitsBySecond(voters, s.healed, settled),
+		OfficeP99:   s.others.timings.officeP99BySecond(s.healed, settled),
 	}
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,6 +26,16 @@ type Heard struct {
 	// These were answered that they depend on the backlog, and so must wait for it.
 	UrgentQueued       int     `json:"urgent_queued"`
 	UrgentQueuedFinalS float64 `json:"urgent_queued_final_s,omitzero"`
+
+	UrgentBookings []UrgentBooking `json:"urgent_bookings,omitzero"`
+}
+
+// An UrgentBooking is one of those that are made each second of a return.
+type UrgentBooking struct {
+	AtS      float64 `json:"at_s"`
+	TookS    float64 `json:"took_s"`
+	Queued   string  `json:"queued,omitzero"` // the reason that the camp gave
+	Declined bool    `json:"declined,omitzero"`
 }
 
 // crewPatience outlasts a return on the slowest link.
@@ -110,6 +121,7 @@ func (l *listeners) bookUrgently(ctx context.Context, from *sender, w client.Wri
 	declined := results[0].Queued == "" && l.isOrdinaryCopy(ctx, final.Commit) // now, before the voter drops the request
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.heard.UrgentBookings = append(l.heard.UrgentBookings, UrgentBooking{seconds(due - s.healed), seconds(done - due), results[0].Queued, declined})
 	if l.told = append(l.told, final); results[0].Queued == "" {
 		l.urgent = append(l.urgent, timing{due: due, done: done})
 		if declined {
@@ -141,6 +153,7 @@ func (l *listeners) finish(ctx context.Context) (Heard, error) {
 	for _, t := range l.urgent {
 		l.heard.UrgentFinalS = max(l.heard.UrgentFinalS, seconds(t.done-t.due))
 	}
+	slices.SortFunc(l.heard.UrgentBookings, func(a, b UrgentBooking) int { return cmp.Compare(a.AtS, b.AtS) })
 	l.heard.Urgent, l.heard.UrgentP50S = len(l.urgent), round(l.urgent.latency().p50/1000)
 	return l.heard, nil
 }

@@ -110,6 +110,14 @@ func (ts timings) finals() Finals {
 	return Finals{c.p50, c.p99, c.p999, o.p50, o.p99, o.p999, len(camps), len(offices)}
 }
 
+// officeP99BySecond returns the offices' p99 to a final result, in milliseconds, of the bookings that fell due in each second.
+func (ts timings) officeP99BySecond(from, to time.Duration) (p99s []float64) {
+	for at := from; at < to; at += time.Second {
+		p99s = append(p99s, math.Round(ts.dueIn(at, at+time.Second).finals().OfficeP99MS))
+	}
+	return p99s
+}
+
 // round keeps three decimals, which is more than any figure can claim.
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
 

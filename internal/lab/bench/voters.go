@@ -46,6 +46,7 @@ type VotersReport struct {
 	Fed         Progress          `json:"sites_fed"`
 	Stages      map[string]Stages `json:"us_per_commit,omitzero"`
 	ByTheSecond []uint64          `json:"commits_by_second"`
+	OfficeP99   []float64         `json:"office_final_p99_ms_by_second"`
 	VoterUS     []float64         `json:"voter_us_per_commit"` // the first primary's first
 	CommitsPerS float64           `json:"commits_per_s"`
 }
@@ -193,7 +194,7 @@ func (v *votersRun) timeReturn(ctx context.Context) error {
 	}
 	timed := load.timings.dueIn(before.at, ended)
 	r.Finals, r.Rig, r.Killed = timed.finals(), v.rig(before, after, timed), v.killedNames()
-	if struck != 0 {
+	if r.OfficeP99 = timed.officeP99BySecond(before.at, ended); struck != 0 {
 		r.FailoverS = seconds(monitor.longestGap(struck, ended))
 	}
 	r.Stages, err = profiler.stages(monitor)
