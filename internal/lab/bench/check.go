@@ -56,6 +56,7 @@ type audit struct {
 type fate struct {
 	first, again *receipt
 	gist
+	repeated bool // the log has a later copy too
 }
 
 // check verifies a finished run. All replicas must be running and in touch.
@@ -237,7 +238,7 @@ func (a *audit) replay(page logPage) error {
 			if entry.Result.Outcome != client.Duplicate && a.WithoutModel {
 				return fmt.Errorf("%s is both commit %d and commit %d", entry.Result.ID, known.commit, entry.Commit)
 			}
-			a.Duplicates++
+			a.Duplicates, known.repeated = a.Duplicates+1, true
 			continue
 		}
 		known.gist = gist{commit: entry.Commit, sum: gistOf(entry.Result).sum}

@@ -36,6 +36,8 @@ type UrgentBooking struct {
 	TookS    float64 `json:"took_s"`
 	Queued   string  `json:"queued,omitzero"` // the reason that the camp gave
 	Declined bool    `json:"declined,omitzero"`
+
+	id string
 }
 
 // crewPatience outlasts a return on the slowest link.
@@ -47,10 +49,9 @@ type listeners struct {
 	halt  context.CancelFunc
 	group errgroup.Group
 
-	mu     sync.Mutex
-	heard  Heard
-	urgent timings
-	told   []client.Result
+	mu    sync.Mutex
+	heard Heard
+	told  []client.Result
 }
 
 // listen waits for the oldest blind write and for each replica's last, and makes an urgent booking
@@ -117,22 +118,10 @@ func (l *listeners) bookUrgently(ctx context.Context, from *sender, w client.Wri
 	if err != nil {
 		return err
 	}
-	done := s.now()
-	declined := results[0].Queued == "" && l.isOrdinaryCopy(ctx, final.Commit) // now, before the voter drops the request
+	booking := UrgentBooking{AtS: seconds(due - s.healed), TookS: seconds(s.now() - due), Queued: results[0].Queued, id: w.ID}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.heard.UrgentBookings = append(l.heard.UrgentBookings, UrgentBooking{seconds(due - s.healed), seconds(done - due), results[0].Queued, declined})
-	if l.told = append(l.told, final); results[0].Queued == "" {
-		l.urgent = append(l.urgent, timing{due: due, done: done})
-		if declined {
-			l.heard.UrgentDeclined++
-		} else {
-			l.heard.UrgentExpressFinalS = max(l.heard.UrgentExpressFinalS, seconds(done-due))
-		}
-	} else {
-		l.heard.UrgentQueued++
-		l.heard.UrgentQueuedFinalS = max(l.heard.UrgentQueuedFinalS, seconds(done-due))
-	}
+	l.told, l.heard.UrgentBookings = append(l.told, final), append(l.heard.UrgentBookings, booking)
 	return nil
 }
 
@@ -150,18 +139,32 @@ func (l *listeners) finish(ctx context.Context) (Heard, error) {
 	for _, c := range l.run.returners {
 		l.heard.OwnResultsS = max(l.heard.OwnResultsS, c.LastResultS)
 	}
-	for _, t := range l.urgent {
-		l.heard.UrgentFinalS = max(l.heard.UrgentFinalS, seconds(t.done-t.due))
-	}
 	slices.SortFunc(l.heard.UrgentBookings, func(a, b UrgentBooking) int { return cmp.Compare(a.AtS, b.AtS) })
-	l.heard.Urgent, l.heard.UrgentP50S = len(l.urgent), round(l.urgent.latency().p50/1000)
 	return l.heard, nil
 }
 
-// isOrdinaryCopy reports whether the log shows that a commit is no express copy's.
-func (l *listeners) isOrdinaryCopy(ctx context.Context, commit uint64) bool {
-	for entry, err := range l.run.voters()[0].api.Log(ctx, commit-1) {
-		return err == nil && entry.AnswerOf == nil
+// sumUpUrgent follows the audit. The log has the id of a booking twice, unless it had no express copy or that was declined.
+func (h *Heard) sumUpUrgent(sent *ledger) {
+	twice := map[string]bool{}
+	for r := range sent.all {
+		if r.phase == returningPhase && r.fate.repeated {
+			twice[r.id] = true
+		}
 	}
-	return false
+	var ahead []float64
+	for i := range h.UrgentBookings {
+		b := &h.UrgentBookings[i]
+		if b.Queued != "" {
+			h.UrgentQueued, h.UrgentQueuedFinalS = h.UrgentQueued+1, max(h.UrgentQueuedFinalS, b.TookS)
+			continue
+		}
+		if ahead, b.Declined = append(ahead, b.TookS), !twice[b.id]; b.Declined {
+			h.UrgentDeclined++
+		} else {
+			h.UrgentExpressFinalS = max(h.UrgentExpressFinalS, b.TookS)
+		}
+	}
+	if slices.Sort(ahead); len(ahead) > 0 {
+		h.Urgent, h.UrgentP50S, h.UrgentFinalS = len(ahead), ahead[(len(ahead)-1)/2], ahead[len(ahead)-1]
+	}
 }

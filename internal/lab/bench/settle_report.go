@@ -100,6 +100,7 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 
 	r := &s.report
 	r.Checked = audit.Checked
+	r.sumUpUrgent(&s.ledger)
 	r.SettleS = seconds(settled - s.healed)
 	r.Finals = s.others.timings.dueIn(s.healed, settled).finals()
 	r.Answers = s.camp.timings.dueIn(s.healed, settled).answers()
