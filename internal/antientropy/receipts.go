@@ -40,6 +40,9 @@ type receipting struct {
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
 	pursuit    pursuit
 	opening    opening
+
+	waitedFor         bayou.Vector // the last write of each stream that somebody is waiting for; see Await
+	searchedWaitedFor bayou.CSN    // as searched, for those streams alone
 }
 
 // An opening is how far the log and the peer's streams had come when the link opened.
@@ -121,50 +124,88 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 			if s.opening.precedes(bayou.Vector{n.Stream: n.Seq}, s.wanted) {
 				from = s.opening.head
 			}
-			s.searched, s.excerpt = min(s.searched, from), s.excerpt.abandon()
+			s.searched, s.searchedWaitedFor, s.excerpt = min(s.searched, from), 0, s.excerpt.abandon()
 		}
 	}
 	return nil
 }
 
+// Await says that somebody at the peer's site is waiting for the result of a write. Up to that one, its stream's
+// receipts go ahead of the log even if the log will be there within receiptLead.
+func (s *Session) Await(n bayou.Name) {
+	had, known := s.waitedFor[n.Stream]
+	if n.Seq <= max(had, s.wanted[n.Stream]) || !known && len(s.waitedFor) == followedStreamsMax {
+		return
+	}
+	if s.waitedFor[n.Stream] = n.Seq; !known {
+		s.searchedWaitedFor, s.excerpt = 0, s.excerpt.abandon()
+	}
+}
+
 func (s *Session) receiptsDue(t Terms) bool {
-	head := s.log.Head().Commit
-	useful := s.following && s.pursuit.isFar(s.peer.Commit(), head, t.ReceiptLag) || !s.following && s.asStandby
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful && s.peer.Commit() >= s.log.LastArchive()
+	all, awaited := s.dueStreams(t)
+	return all || awaited
+}
+
+// dueStreams reports whether receipts are to be sought now for all streams, and whether for the awaited ones.
+func (s *Session) dueStreams(t Terms) (all, awaited bool) {
+	head, has := s.log.Head().Commit, s.peer.Commit()
+	if len(s.wanted) == 0 || s.receiptsAt != 0 || s.searched >= head || has < s.log.LastArchive() {
+		return false, false
+	} else if !s.following {
+		return s.asStandby, false
+	}
+	return s.pursuit.isFar(has, head, t.ReceiptLag), len(s.waitedFor) > 0 && s.searchedWaitedFor < head && has+t.ReceiptLag < head
 }
 
 // nextExcerpt returns the receipts that are due, or nil.
 func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
-	if e := s.excerpt; e != nil {
-		maps.Copy(s.wanted, e.sent)
-		if s.excerpt = nil; !e.abandoned {
-			s.searched = e.after
-		}
-		if e.after == e.upTo {
-			s.receiptsAt = now + t.Kind.Pace().commitsGap
-		}
-	}
+	s.endExcerpt(now, t)
 	if now >= s.receiptsAt {
 		s.receiptsAt = 0
 	}
-	if !s.receiptsDue(t) {
+	all, awaited := s.dueStreams(t)
+	if !all && !awaited {
 		return nil
 	}
-	e := &Excerpt{
-		index: s.feed.index, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
-		sent: bayou.Vector{}, last: bayou.Vector{}, opening: s.opening,
+	streams, searched := s.wanted, &s.searched
+	if !all {
+		streams, searched = s.waitedFor, &s.searchedWaitedFor
 	}
-	for stream, seq := range s.wanted {
-		if last := s.log.Final(stream); last > seq {
-			e.sent[stream], e.last[stream] = seq, last
+	e := &Excerpt{
+		index: s.feed.index, sign: t.Sign, after: max(s.searched, *searched, s.peer.Commit()), upTo: s.log.Head().Commit,
+		sent: bayou.Vector{}, last: bayou.Vector{}, opening: s.opening, searched: searched,
+	}
+	for stream := range streams {
+		if seq, asked := s.wanted[stream]; asked && s.log.Final(stream) > seq {
+			e.sent[stream], e.last[stream] = seq, s.log.Final(stream)
 		}
 	}
 	if len(e.last) == 0 {
-		s.searched = e.upTo
+		*searched = e.upTo
 		return nil
 	}
 	s.excerpt = e
 	return e
+}
+
+// endExcerpt notes how far the last one has come.
+func (s *Session) endExcerpt(now time.Duration, t Terms) {
+	e := s.excerpt
+	if e == nil {
+		return
+	}
+	maps.Copy(s.wanted, e.sent)
+	if s.excerpt = nil; !e.abandoned {
+		*e.searched = e.after
+	}
+	if e.after == e.upTo {
+		s.receiptsAt = now + t.Kind.Pace().commitsGap
+	}
+	if e.after == e.upTo && !e.abandoned {
+		maps.Copy(s.wanted, e.last) // what it has not found has gone with the log
+	}
+	maps.DeleteFunc(s.waitedFor, func(stream bayou.Stream, seq uint64) bool { return seq <= s.wanted[stream] })
 }
 
 // An Excerpt is the receipts that a peer is to be sent next. They may have to be sought on the disk,
@@ -175,7 +216,8 @@ type Excerpt struct {
 	after, upTo bayou.CSN
 	sent, last  bayou.Vector // of the streams that have receipts to come
 	opening     opening
-	abandoned   bool // the search must start again, for a stream that was asked for since
+	searched    *bayou.CSN // the session's mark that it moves on
+	abandoned   bool       // the search must start again, for a stream that was asked for since
 }
 
 func (e *Excerpt) abandon() *Excerpt {

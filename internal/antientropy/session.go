@@ -43,7 +43,7 @@ type Session struct {
 
 // NewSession returns the session of a link that has just opened.
 func NewSession(log *bayou.Log, feed *Feed) *Session {
-	return &Session{log: log, feed: feed, reader: feed.chain.NewReader(), peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
+	return &Session{log: log, feed: feed, reader: feed.chain.NewReader(), peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}, waitedFor: bayou.Vector{}}}
 }
 
 // Tips names the newest write of as many streams as a message can hold, since a thief can start

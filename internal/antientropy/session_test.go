@@ -288,3 +288,50 @@ func TestNoReceiptComesAheadOfAnArchive(t *testing.T) {
 		}
 	}
 }
+
+// The log is about to bring all results, so only those that somebody waits for are worth a receipt.
+func TestAnAwaitedResultGoesAheadOfALogThatIsSecondsBehind(t *testing.T) {
+	const other = own + 1
+	s := newSide(t, Far)
+	s.terms.Sign, s.terms.ReceiptLag = func(*wire.Receipts) {}, 100
+	s.commit(1000)
+	s.Greet(wire.Hello{})
+	s.HearStatus(wire.Status{Follow: true})
+	s.must(s.HearAsk(wire.Ask{Names: []bayou.Name{{Stream: own, Seq: 1000}, {Stream: other}}}))
+	s.pursuit = pursuit{aim: 1000, timed: true}
+	commitOther := func(seq uint64) bayou.Name {
+		w := &bayou.Write{Name: bayou.Name{Stream: other, Seq: seq}, ID: fmt.Sprint("b:", seq), Body: someBody}
+		_, err := s.HearWrites(wire.Writes{w}, true)
+		s.must(err)
+		s.commit(2)
+		return w.Name
+	}
+	expect := func(when, want string) {
+		t.Helper()
+		s.now += time.Second
+		var got []bayou.Name
+		for e := s.nextExcerpt(s.now, s.terms); e != nil; e = s.nextExcerpt(s.now, s.terms) {
+			m, err := e.message()
+			s.must(err)
+			for _, r := range m.List {
+				got = append(got, r.Name)
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("%s it sends the receipts %v, want %s", when, got, want)
+		}
+	}
+	commitOther(1)
+	expect("while nobody waits", "[]")
+	s.Await(bayou.Name{Stream: other, Seq: 3})
+	commitOther(2)
+	expect("before the awaited write has committed", "[{2 1} {2 2}]")
+	commitOther(3)
+	expect("once it has", "[{2 3}]")
+	fourth := commitOther(4)
+	expect("after that", "[]")
+	s.Await(fourth)
+	expect("for a write that had committed before anybody waited", "[{2 4}]")
+	s.pursuit.far = true
+	expect("once the log is far behind", "[{1 1001} {1 1002} {1 1003} {1 1004} {1 1005} {1 1006} {1 1007} {1 1008}]")
+}

@@ -114,6 +114,9 @@ func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 		_, err := r.takeWrites(l.Key, l.Session, after, writes, l.Peer.Far())
 		return err
 	}
+	if r.isVoter() {
+		a.noticeUrgent(l, writes)
+	}
 	var items []admit.Item
 	for rest := writes; len(rest) > 0; {
 		n := partWrites - (len(writes)-len(rest))%partWrites
@@ -202,9 +205,30 @@ func (a *admission) notice(fresh bayou.Block) {
 		if fresh.Entries[i].ID != "" {
 			continue
 		}
-		if r := readable(fresh.Requests[i].Body); r != nil && len(a.pressed) < wire.ListMax {
-			a.pressed[r.Site] = bayou.Name{Stream: bayou.Stream(r.AnswerOf.Stream), Seq: r.AnswerOf.Seq}
+		if r := readable(fresh.Requests[i].Body); r != nil {
+			a.press(r.Site, bayou.Name{Stream: bayou.Stream(r.AnswerOf.Stream), Seq: r.AnswerOf.Seq})
 		}
+	}
+}
+
+// noticeUrgent looks among a site's writes, as they join its queue, for those that a crew is waiting for. They are
+// express copies, and urgent writes that have none or whose copy was declined.
+func (a *admission) noticeUrgent(l *Link, writes wire.Writes) {
+	for _, w := range writes {
+		if booking.IsUrgent(w) {
+			l.Session.Await(w.Name)
+		} else if booking.IsPressing(w) && a.db.log.FindTentative(w.ID) == nil {
+			if _, decided := a.db.log.Tables().Lookup(w.ID); !decided {
+				l.Session.Await(w.Name)
+				a.press(l.Peer.Site, w.Name)
+			}
+		}
+	}
+}
+
+func (a *admission) press(site string, until bayou.Name) {
+	if len(a.pressed) < wire.ListMax {
+		a.pressed[site] = until
 	}
 }
 

@@ -352,6 +352,68 @@ func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
 	}
 }
 
+// Such a write was answered "queued", or its express copy was declined before it came.
+func TestAnUrgentWriteWithoutAnExpressCopyPassesOtherBacklogs(t *testing.T) {
+	for _, express := range []bool{false, true} {
+		g := stalledPrimary(t)
+		camps := campsAt(g, 3)
+		ridge, plain := camps[2], *readable(cancelBody)
+		plain.Site = ridge.link.Peer.Site
+		urgent := bookingT14
+		urgent.Site, urgent.Pressing = plain.Site, true
+		ordinary := bayou.Name{Stream: ridge.last.Stream, Seq: 8*partWrites + 1}
+		if express {
+			g.say(ridge.link, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: fmt.Sprintf("c%d:%d", ordinary.Stream, ordinary.Seq), Body: urgent.Express(ordinary, "").Encode()}})
+		}
+		ridge.body = plain.Encode()
+		for _, c := range camps {
+			for range 4 {
+				c.offer(2 * partWrites)
+			}
+		}
+		ridge.body = urgent.Encode()
+		ridge.offer(1)
+		for !g.db.log.IsCommitted(ordinary) {
+			serve(g, camps)
+		}
+		if passed := camps[0].taken()+camps[1].taken() < ridge.taken(); passed == express {
+			t.Errorf("with an express copy (%t), the others had %d and %d writes taken meanwhile", express, camps[0].taken(), camps[1].taken())
+		}
+	}
+}
+
+// The standby would send it too, but may be lost.
+func TestASitesSourceSendsTheReceiptOfAnExpressCopyAheadOfTheLog(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	camps := campsAt(g, 2)
+	ridge, backlog := camps[0], camps[1]
+	for range 12 {
+		backlog.offer(2 * partWrites)
+		g.pass(time.Second, nil)
+	}
+	g.say(ridge.link, wire.Status{Follow: true, Hops: 2}, wire.Ask{Names: []bayou.Name{{Stream: 7}}})
+	receipts := func(sent bayou.CSN) (n int) {
+		out := g.step(Writable{ridge.link, sent}).Send
+		messages, _, err := out.Read()
+		g.must(err)
+		for _, m := range messages {
+			if m, ok := m.(wire.Receipts); ok {
+				n += len(m.List)
+			}
+		}
+		return n
+	}
+	receipts(0)
+	g.pass(2500*time.Millisecond, nil)
+	receipts(g.db.head() / 2) // at this pace the rest takes too short a time for receipts
+	express := readable(cancelBody).Express(bayou.Name{Stream: 8, Seq: 1}, "")
+	g.say(ridge.link, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "urgent", Body: express.Encode()}})
+	if g.pass(200*time.Millisecond, nil); receipts(g.db.head()/2) != 1 {
+		t.Error("the receipt waits for the log")
+	}
+}
+
 // As when a busy camp has moved on from a dead voter, and sends seconds of writes at once.
 func TestFreshWritesPassOldBacklogs(t *testing.T) {
 	for _, each := range []int{32, 2 * partWrites} {
