@@ -280,6 +280,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [three-alarms](three-alarms.md): a missed change, a silent stream and an unlisted request, provoked again without their records.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [where-the-time-goes](where-the-time-goes.md): 58 camps on 64 machines, phase by phase beside the limit, and why the last were last.
+- [the-last-returns](the-last-returns.md): the mass returns of 0.4.0, and a trace of where urgent bookings, commits and the offices wait in one.
 - [the-stand-in-rig](the-stand-in-rig.md): a mass return at real voters on one machine, and their rate in turns with older code.
 - [a-machine-for-each-camp](a-machine-for-each-camp.md): mass returns of 600 and 991 replicas in 0.3.0, a camp that falls behind, and a loss of power everywhere.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
