@@ -2,7 +2,7 @@
 
 **Decision.** Links, folders and rules each have a number of their own. A replica passes on what it can't read, and stops, without skipping, at an effect that it
 doesn't know. The rules level is raised by a write in the log, once every voter supports it. [docs/upgrades.md](../docs/upgrades.md) is the operator's side, and
-[CONTRIBUTING.md](../CONTRIBUTING.md#adding-to-what-replicas-say) the developer's.
+[the specification](../spec/versions.md#changing-a-format) the developer's.
 
 **Figure.** Three runs of `torture --next` of 90 s each, on nine replicas, had 55 upgrades and 28 rollbacks among 242 faults.
 They acknowledged 113,355 writes and broke no promise. The next release in those runs was the stand-in described below.
