@@ -44,7 +44,7 @@ func (sv *Service) results(s *session.Session, a *acceptance) (results []Result,
 		if view == nil && !behind {
 			if view, err = sv.honour(&a.needs, Tentative); err != nil {
 				if !sv.awaitsReceipts(&a.needs) && !sv.underWay(&a.needs) { // receipts come too often to rebase for each
-					sv.rebaser.want()
+					sv.rebaser.Want()
 				}
 				behind, soon = true, sv.soon(&a.needs)
 			}

@@ -47,7 +47,7 @@ func TestAnOnlyVoterShowsAllThatItHadCommittedWhenReadsBegin(t *testing.T) {
 				m.submit(new(Session), Submission{ID: fmt.Sprint("b:", i+1), Body: cancelBody, StaleOK: true})
 			}
 			for head := m.db.head(); m.db.head() == head; n.run(beat) {
-				m.rebaser.builtAt = n.now // as after an earlier run of proposals, so that the view has to rest
+				m.rebaser.End(n.now) // as after an earlier run of proposals, so that the view has to rest
 			}
 		},
 	} {

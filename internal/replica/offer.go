@@ -111,7 +111,7 @@ func (sv *Service) replaying(s *session.Session) bool {
 		return false
 	}
 	if sv.awaitsReceipts(s) && sv.db.log.Uncommitted() <= firstReplayAwaitedMax {
-		sv.rebaser.want() // this may well be the change to an urgent booking that has just been confirmed
+		sv.rebaser.Want() // this may well be the change to an urgent booking that has just been confirmed
 		return true
 	}
 	return sv.soon(s) && sv.db.view.Busy()

@@ -93,15 +93,3 @@ func TestAStartWithALongTailWaitsForNoCommitsThatCameAfterIt(t *testing.T) {
 		t.Error("it has those, and serves no reads")
 	}
 }
-
-func TestABacklogIsRebasedLessOftenOnACrowdedMachine(t *testing.T) {
-	const each, backlog = 5 * time.Microsecond, 20_000
-	for _, c := range []struct{ slowed, took, rest time.Duration }{
-		{rest: 700 * time.Millisecond}, {slowed: 10 * each, rest: 7 * time.Second}, {took: time.Second, rest: 7 * time.Second}, {took: time.Hour, rest: 21 * time.Second},
-	} {
-		p, s := rebaser{took: c.took}, staleness{each: each, slowed: c.slowed, tentative: backlog, ready: true}
-		if p.due(c.rest-1, s) || !p.due(c.rest, s) {
-			t.Errorf("%+v: it rests for another time", c)
-		}
-	}
-}

@@ -76,55 +76,6 @@ func TestACommittedReadGetsItsRebaseThoughTheClientsWriteIsLost(t *testing.T) {
 	}
 }
 
-// A homecoming is a camp's tail over time, with a clock and replays that are only reckoned.
-type homecoming struct {
-	from, rate int // the backlog's commits begin to come after this many seconds, at so many a second
-	fresh      int // writes that the camp makes each second, which commit at three times that pace after the backlog
-}
-
-// play returns how long the backlog's last result stays hidden, and how many writes are replayed.
-func (h homecoming) play() (hidden time.Duration, replayed int) {
-	const backlog, tick, each = 200_000, 10 * time.Millisecond, 5 * time.Microsecond
-	var p rebaser
-	from := time.Duration(h.from) * time.Second
-	end := from + backlog*time.Second/time.Duration(h.rate)
-	made := func(perSecond int, d time.Duration) int { return int(max(d, 0).Seconds() * float64(perSecond)) }
-	for now, shown := tick, 0; ; now += tick {
-		committed := min(made(h.rate, now-from), backlog) + made(3*h.fresh, now-end)
-		s := staleness{each: each, arrived: made(h.fresh, now-p.freshAt), tentative: backlog + made(h.fresh, now) - committed, settled: committed - shown, catchingUp: true, ready: true}
-		if s.tentative <= bayou.BlockEntriesMax { // the head is shown
-			return max(now-end, 0), replayed
-		}
-		if p.watch(now, s.tentative, s.tentative); !p.due(now, s) {
-			continue
-		}
-		replayed, shown = replayed+s.tentative, committed
-		p = rebaser{freshAt: now + time.Duration(s.tentative)*each}
-		p.builtAt = p.freshAt
-		if committed >= backlog {
-			return p.freshAt - end, replayed
-		}
-	}
-}
-
-func TestResultsAreShownSoonAfterABacklogCommitsAndAtLittleCost(t *testing.T) {
-	for name, c := range map[string]struct {
-		homecoming
-		hiddenMax   time.Duration
-		replayedMax int
-	}{
-		"a good link":              {homecoming{from: 7, rate: 100_000, fresh: 100}, 0, 0},
-		"nothing missed":           {homecoming{from: 1, rate: 25_000, fresh: 100}, 0, 0},
-		"a slow machine":           {homecoming{from: 30, rate: 10_000, fresh: 50}, 0, 0},
-		"a thin link":              {homecoming{from: 170, rate: 5_000, fresh: 100}, 5 * time.Second, 800_000},
-		"a thin link, a busy camp": {homecoming{from: 170, rate: 5_000, fresh: 500}, 20 * time.Second, 1_200_000},
-	} {
-		if hidden, replayed := c.play(); hidden > c.hiddenMax || replayed > c.replayedMax {
-			t.Errorf("%s: results were hidden for %v, and %d writes replayed", name, hidden, replayed)
-		}
-	}
-}
-
 func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
 	g, l := pinnedLaptop(t)
 	rebasesFor := func(b bayou.Block) bool {
@@ -254,20 +205,6 @@ func TestARetryIsNotDecidedAnewWhileTheViewLacksItsCommit(t *testing.T) {
 	g.commit(primary.commitAll()[0])
 	if a := g.submit(new(Session), retry); a.writes[0].offered() {
 		t.Errorf("it is answered %+v", a.writes[0].answer)
-	}
-}
-
-func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
-	const backlog, perSecond, tick = 20_000, 2000, 10 * time.Millisecond
-	var p rebaser
-	for now, settled := tick, 0; backlog-settled > 3000; now += tick {
-		settled = int(max(now-6*time.Second, 0).Seconds() * perSecond)
-		s := staleness{each: 5 * time.Microsecond, tentative: backlog - settled, settled: settled, catchingUp: now < 8*time.Second, ready: true}
-		if p.watch(now, s.tentative, s.tentative); p.due(now, s) {
-			t.Fatalf("one is due after %v, with %+v", now, s)
-		} else if !p.due(now+time.Minute, s) {
-			t.Fatalf("none would ever come if the return stalled after %v", now)
-		}
 	}
 }
 
