@@ -161,7 +161,7 @@ func TestARetryDoesNotMakeAForgottenWriteTentativeOrUnknown(t *testing.T) {
 		g, _, books := laptopAfterArchive(t, 9000, format) // which crowds the filter
 		old, session, cursor := books[0], new(Session), bayou.Cursor{}
 		if got := g.db.log.Tables().Forgot(old.ID); got != want {
-			t.Fatalf("the sketch says %d of %s", got, old.ID)
+			t.Fatalf("the filter says %d of %s", got, old.ID)
 		}
 		g.submit(session, old)
 		g.run()

@@ -30,7 +30,7 @@ type offers struct {
 	call *WriteCall
 	out  *copier
 
-	sketch  *state.Overlay // takes the place of the view, unless it is nil
+	scratch *state.Overlay // takes the place of the view, unless it is nil
 	open    bool           // the view has all that comes before the next write
 	spare   int            // work
 	setting booking.Setting
@@ -64,7 +64,7 @@ func (d *decision) staysPending() bool {
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
-		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
+		sv: sv, call: c, out: out, scratch: c.scratch, open: c.scratch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
 		setting:  booking.Setting{Reach: sv.holds.Reach(), MayCover: sv.mayCover(c), Entitled: sv.holds.Entitled, Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.clock.AcceptTime().Unix(), 1), math.MaxUint32)),
 	}
@@ -79,7 +79,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 		o.setting.Committed = o.base()
 	}
 	o.placer = s.Placer(c.First, sv.mixesClients(c), sv.newLine)
-	if o.open && o.sketch == nil {
+	if o.open && o.scratch == nil {
 		s.Saw(sv.db.view.Point().Commit)
 	}
 	return o
@@ -158,8 +158,8 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 func (o *offers) next() state.Reader {
 	switch view := o.sv.db.view; {
 	case !o.open || o.spare <= 0:
-	case o.sketch != nil:
-		return o.sketch
+	case o.scratch != nil:
+		return o.scratch
 	case view.Complete() || view.Look() && view.Complete():
 		return view.Next()
 	}
@@ -168,7 +168,7 @@ func (o *offers) next() state.Reader {
 
 // base returns the tables under that state.
 func (o *offers) base() *state.Tables {
-	if o.sketch != nil {
+	if o.scratch != nil {
 		return o.sv.db.log.Tables()
 	}
 	return o.sv.db.view.Committed()
@@ -177,10 +177,10 @@ func (o *offers) base() *state.Tables {
 // firstCopy returns the write that has an id in that state. If that lags behind the write's commit or receipt, it returns the final result.
 func (o *offers) firstCopy(reader state.Reader, id string, prior *priorCopy) (Record, error) {
 	k, _ := reader.Lookup(id)
-	if prior.commit != 0 && (k.Commit == 0 || o.sketch != nil) {
+	if prior.commit != 0 && (k.Commit == 0 || o.scratch != nil) {
 		rec, err := o.sv.committedRecord(prior.commit, id)
 		return rec.of(reader, id), err
-	} else if o.sketch != nil { // a step of a plan in the same call
+	} else if o.scratch != nil { // a step of a plan in the same call
 		return Record{}, ErrUnknown
 	}
 	if k.Commit == 0 {
@@ -375,7 +375,7 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	if w.copy = added.Name; d.first {
 		rec, _ := o.sv.describeTentative(o.extend(added, d), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
 		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)
-	} else if o.open && o.sketch == nil {
+	} else if o.open && o.scratch == nil {
 		db.view.Look()
 	}
 }
@@ -392,9 +392,9 @@ func (o *offers) noteAnswer(r *booking.Request, author string, name bayou.Name) 
 
 // extend carries out the result of a write that takes its id, and returns the state after that.
 func (o *offers) extend(added *bayou.Write, d *decision) state.Reader {
-	if o.sketch != nil {
-		o.sketch.ApplyOrReject(uint64(added.Stream), added.Seq, added.ID, d.result)
-		return o.sketch
+	if o.scratch != nil {
+		o.scratch.ApplyOrReject(uint64(added.Stream), added.Seq, added.ID, d.result)
+		return o.scratch
 	}
 	o.spare -= o.sv.db.view.Extend(added, d.result, d.work)
 	return o.sv.db.view.Tentative()

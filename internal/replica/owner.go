@@ -19,7 +19,7 @@ func (e *NotOwnerError) Error() string { return fmt.Sprintf("booking %q is anoth
 // checkOwners is a courtesy, and never waits. Whatever it lets pass, the rules judge at commit. A booking can change hands,
 // so it refuses nothing that may have been sent before, and nothing in a session that may know better than this replica.
 func (sv *Service) checkOwners(c *WriteCall) error {
-	if c.Retry || c.First != nil || c.sketch != nil {
+	if c.Retry || c.First != nil || c.scratch != nil {
 		return nil
 	}
 	var view state.Reader

@@ -141,7 +141,7 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 }
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.
-// The mark can't always tell, since it lags, and may be an old copy itself.
+// The high-water mark can't always tell, since it lags, and may be an old copy itself.
 func NoteRestored(tail *store.Tail) {
 	notes.Save(tail, notes.Restored, true)
 	notes.Save(tail, notes.Claiming, true)

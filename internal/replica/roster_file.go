@@ -27,20 +27,20 @@ func (f *rosterFile) namesMembersOf(r commit.Roster) bool {
 }
 
 // saved tells the group that the history is durable up to a mark, once the present roster is saved.
-func (v *voter) saved(mark store.SyncPoint) {
+func (v *voter) saved(point store.SyncPoint) {
 	file, roster := &v.rosterFile, v.group.Roster()
-	file.durable = max(file.durable, mark)
+	file.durable = max(file.durable, point)
 	switch {
 	case roster.Epoch <= file.kept.Epoch:
-		v.group.Saved(mark)
+		v.group.Saved(point)
 	case file.failed == nil:
-		v.saveRoster(mark)
+		v.saveRoster(point)
 	case file.namesMembersOf(roster): // or else one voter's silence would stop all that can't write the file
-		v.group.Saved(mark)
+		v.group.Saved(point)
 	}
 }
 
-func (v *voter) saveRoster(mark store.SyncPoint) {
+func (v *voter) saveRoster(point store.SyncPoint) {
 	file, roster := &v.rosterFile, v.group.Roster()
 	file.retryAt = v.Now() + saveRosterAgainAfter
 	v.out.start(Job{Lane: SavingHistory, Run: func(emit func(Input) bool) error {
@@ -52,10 +52,10 @@ func (v *voter) saveRoster(mark store.SyncPoint) {
 				v.Log.Error("can't save the roster beside the key, and will go on trying", "err", err)
 			}
 			if file.failed != nil {
-				mark = file.durable // later marks have started no job of their own
+				point = file.durable // later marks have started no job of their own
 			}
 			file.failed = err
-			v.saved(mark)
+			v.saved(point)
 		}))
 		return nil
 	}})

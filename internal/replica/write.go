@@ -50,7 +50,7 @@ type WriteCall struct {
 	queuedFor time.Duration // until the voter had room for it
 
 	stale    bool
-	sketch   *state.Overlay // takes the place of the view, unless it is nil
+	scratch  *state.Overlay // takes the place of the view, unless it is nil
 	before   []bayou.Name   // the session's writes when the call came
 	ids      []string       // under which the writes were first accepted
 	accepted *acceptance    // nil until then
@@ -111,7 +111,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 			c.queuedFor = age
 			return Wait{For: Moved, Until: age + planEvery}, nil
 		}
-		if c.sketch = sv.sketchFor(c); c.sketch == nil {
+		if c.scratch = sv.scratchFor(c); c.scratch == nil {
 			if until := c.queuedFor + sv.admitAt(c); age < until {
 				return sv.waitToAdmit(c, until), nil
 			}
@@ -137,7 +137,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		} else if c.Wait > 0 {
 			c.accepted.blind = c.accepted.blind && !sv.hasAll(&c.accepted.needs) // the replica may have caught up meanwhile
 		}
-		if c.answerBy = age + c.patience; c.sketch != nil && c.Wait > 0 { // the client gets those answers after all
+		if c.answerBy = age + c.patience; c.scratch != nil && c.Wait > 0 { // the client gets those answers after all
 			c.Session.Saw(c.accepted.head)
 			sv.oweResults(c.accepted)
 		}
@@ -211,8 +211,8 @@ func (c *WriteCall) Copies() (names []bayou.Name) {
 // Offered reports whether the ith write got its answer as it was accepted.
 func (c *WriteCall) Offered(i int) bool { return c.accepted.writes[i].offered() }
 
-// Sketch returns the state on which the writes were answered, unless that was the view. It is good until the next step.
-func (c *WriteCall) Sketch() *state.Overlay { return c.sketch }
+// Scratch returns the state on which the writes were answered, unless that was the view. It is good until the next step.
+func (c *WriteCall) Scratch() *state.Overlay { return c.scratch }
 
 // Queued says why a write that was to be urgent waits its turn, if it does.
 func (c *WriteCall) Queued() string { return c.accepted.queued }

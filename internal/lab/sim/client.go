@@ -174,9 +174,9 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, wishes, offered := c.turn, c.wish(), false
-	wishes.offered = func(sketch *state.Overlay) {
-		if offered = true; c.turn == turn && sketch != nil {
-			c.checkSketch(p, sketch, c.unsure[0].ID)
+	wishes.offered = func(scratch *state.Overlay) {
+		if offered = true; c.turn == turn && scratch != nil {
+			c.checkScratch(p, scratch, c.unsure[0].ID)
 		} else if c.turn == turn {
 			c.checkHas(p, c.unsure[0].ID)
 		}
@@ -221,17 +221,17 @@ func (c *crew) checkHas(p *process, id string) {
 	}
 }
 
-// checkSketch is checkHas for an answer that a busy voter has found without its view. It asks the same of that state.
-func (c *crew) checkSketch(p *process, sketch *state.Overlay, id string) {
+// checkScratch is checkHas for an answer that a busy voter has found without its view. It asks the same of that state.
+func (c *crew) checkScratch(p *process, scratch *state.Overlay, id string) {
 	p.checkNotOld()
-	p.world.tally["answers from a sketch"]++
-	if at := bayou.CSN(sketch.Head()); at < c.seen || at != p.log().Head().Commit {
-		p.violate("P5", "answers %s from a sketch on commit %d, after it saw %d", c.name, at, c.seen)
+	p.world.tally["answers from a scratch overlay"]++
+	if at := bayou.CSN(scratch.Head()); at < c.seen || at != p.log().Head().Commit {
+		p.violate("P5", "answers %s from a scratch overlay on commit %d, after it saw %d", c.name, at, c.seen)
 	}
-	c.checkEarlyIn(p, sketch)
+	c.checkEarlyIn(p, scratch)
 	for _, id := range append(slices.Clip(c.own), id) {
-		if !p.hasOrForgot(sketch, id) && !c.mayHaveLost(p, id) {
-			p.violate("P5", "answers %s from a sketch without its write %s", c.name, id)
+		if !p.hasOrForgot(scratch, id) && !c.mayHaveLost(p, id) {
+			p.violate("P5", "answers %s from a scratch overlay without its write %s", c.name, id)
 		}
 	}
 }
@@ -261,7 +261,7 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	switch {
 	case s.final && results[0].Commit > p.shown: // from a receipt, and so from no view
 	case s.final && c.session.Commit >= c.seen && slices.EqualFunc(results, s.copies, c.world.ledger.isCommitOf): // a receipt could have given the same
-	case offered && s.call.Sketch() != nil && !s.final: // checkSketch has judged the state that it is from
+	case offered && s.call.Scratch() != nil && !s.final: // checkScratch has judged the state that it is from
 	case offered || s.final:
 		c.checkSession(p, replica.Committed)
 	case !results[0].Pending:

@@ -35,10 +35,10 @@ type process struct {
 	loaded, paused, leaving, stopping, dead bool
 	overdue                                 []func() // what came due during a pause
 
-	ends     []*end
-	shaking  map[string]time.Duration // until when a handshake with an address keeps others off
-	waiting  []*submission
-	sketched sketched
+	ends          []*end
+	shaking       map[string]time.Duration // until when a handshake with an address keeps others off
+	waiting       []*submission
+	scratchWrites scratchWrites
 
 	lanes        [replica.LaneCount]lane
 	tick, answer timer
@@ -62,7 +62,7 @@ func startProcess(m *machine) {
 	p.replica = must(replica.New(replica.Config{
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: schema.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
-		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysSketch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
+		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysScratch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
 		Spilling: spill.Policy{File: &spillFile{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },
 		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),

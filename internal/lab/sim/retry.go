@@ -26,9 +26,9 @@ type wishes struct {
 	tickets map[string]string // of earlier answers, by id
 
 	// For the checks.
-	inOrder  bool                        // the call is where its client's order puts it
-	ticketOf bayou.Name                  // the copy that gave the ticket, if that is known
-	offered  func(sketch *state.Overlay) // is called, if it is set, as the first write is accepted and answered
+	inOrder  bool                         // the call is where its client's order puts it
+	ticketOf bayou.Name                   // the copy that gave the ticket, if that is known
+	offered  func(scratch *state.Overlay) // is called, if it is set, as the first write is accepted and answered
 
 	refused  func(error) // if it is set, it is called in place of the reply
 	accepted func()      // likewise, after the step that has accepted the writes

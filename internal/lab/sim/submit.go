@@ -67,8 +67,8 @@ func (p *process) advance(s *submission) error {
 		}
 		if fresh = fresh && s.call.Copies() != nil; fresh {
 			s.copies, s.shown = p.recordAccepted(s, held, before), p.shown
-			if p.replaySketch(s, own); s.call.Offered(0) && s.offered != nil {
-				s.offered(s.call.Sketch())
+			if p.replayScratch(s, own); s.call.Offered(0) && s.offered != nil {
+				s.offered(s.call.Scratch())
 			}
 		}
 		if err == nil && wait.For == replica.Answered {

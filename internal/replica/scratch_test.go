@@ -19,7 +19,7 @@ func busyVoter(t *testing.T, committed ...Submission) (*rig, *Session) {
 	g.pass(planEvery, nil)
 	g.held[Drafting] = true
 	g.submit(first, sending("first", bookingAt(nextYear(g))))
-	g.accepts(batchOf("busy", sketchFrom), 0)
+	g.accepts(batchOf("busy", scratchFrom), 0)
 	return g, first
 }
 
@@ -27,7 +27,7 @@ func nextYear(g *rig) schema.Minute { return schema.MinuteOf(g.Wall().AddDate(1,
 
 func waitingCall(s *Session, subs ...Submission) *WriteCall {
 	c := callOf(s, subs...)
-	c.Wait = sketchWaitMin
+	c.Wait = scratchWaitMin
 	return c
 }
 
@@ -60,7 +60,7 @@ func TestABusyVoterReplaysNothingForThoseWhoGetFinalResults(t *testing.T) {
 	g.must(g.read(*c.Session, Tentative))
 }
 
-func TestAnAnswerFromASketchIsCorrectedIfTheClientGetsIt(t *testing.T) {
+func TestAnAnswerFromAScratchOverlayIsCorrectedIfTheClientGetsIt(t *testing.T) {
 	g, _ := busyVoter(t)
 	cursor := g.service.Cursor()
 	c := waitingCall(new(Session), sending("clash", bookingAt(nextYear(g))))
@@ -82,7 +82,7 @@ func TestWhoeverMayNeedTheViewGetsIt(t *testing.T) {
 		func(_ *rig, c *WriteCall, _ *Session) { c.Wait = 0 },
 		func(_ *rig, c *WriteCall, _ *Session) { c.Wait = 100 * time.Millisecond },
 		func(_ *rig, c *WriteCall, first *Session) { c.Session = first },
-		func(g *rig, _ *WriteCall, _ *Session) { g.pass(2*sketchLull, nil) },
+		func(g *rig, _ *WriteCall, _ *Session) { g.pass(2*scratchLull, nil) },
 		nil,
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
