@@ -52,7 +52,7 @@ func (v *voter) saveRoster(point store.SyncPoint) {
 				v.Log.Error("can't save the roster beside the key, and will go on trying", "err", err)
 			}
 			if file.failed != nil {
-				point = file.durable // later marks have started no job of their own
+				point = file.durable // later points have started no job of their own
 			}
 			file.failed = err
 			v.saved(point)
