@@ -67,3 +67,6 @@ The reader wrote none of these changes.
 | The test of power cuts backs up every voter. | **As strict.** Every node must still have the base, and the laptop must start from it. |
 | `exchange/attributes_test.go` and `variants_test.go`. | The last edit is **stricter**: a free remark is refused again, as in 0.3.1. The one before was **looser**, since it left each row's attributes out of the comparison. They are now compared. |
 | `torture` forces an election when a replacement leaves two offices waiting for camps. | **Looser at first,** in liveness alone. It forced if any camp had a fault, so a voter that wrongly went on waiting for a camp in reach would no longer have failed P7. It now forces only for a camp that the voter names and a fault holds, and asks again each time. That the two voters are spared for some 15 s costs nothing, since such runs stood still. |
+
+Three later changes of `torture` were read too. Encoding an event before the record's lock is as strict, since its time is still taken under the lock. So is dropping idle connections after 5 s, which avoids a race of HTTP and excuses no answer.
+But its README now suggests 300 writes a second for a run of 30 minutes, where it had 3,000. That is **a lighter workload**, so a clean run at 300 says nothing of the runs at 3,000 that have failed.
