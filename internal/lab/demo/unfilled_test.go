@@ -18,7 +18,7 @@ func TestDispatchFillsARequestAndACrewWithdrawsAnother(t *testing.T) {
 
 	dispatch := r.open(dispatcher, office)
 	dispatch.press("Unfilled")
-	dispatch.sees("#unfilled-list", `2 requests have no unit[^]*Engine 41 · Cedar Ridge · E-7\s+T-14 .*06:00–12:00\s+Free: T-`)
+	dispatch.sees("#unfilled-list", `2 requests have no unit[^]*Engine 41 · Cedar Ridge · E-7\s+T-14 .*06:00–12:00\s+Free: T-.*\s+The wanted unit was already booked`)
 	dispatch.inspect("unfilled")
 	dispatch.pressLike("^Fill with T-")
 	dispatch.sees("#unfilled-list", `1 request has no unit`)

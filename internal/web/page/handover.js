@@ -7,7 +7,7 @@ import { $, button, excuse, fill, h, latest, table } from './dom.js';
 import { unitNamed } from './fleet.js';
 import { historyButton } from './history.js';
 import { meet } from './names.js';
-import { askedWords, why } from './story.js';
+import { askedWords, whyNot } from './story.js';
 import { HOUR_MS, count, crewOf, dotted, fromInput, moment, slotsWords, toInput } from './words.js';
 
 const PAGE = 200;
@@ -56,7 +56,7 @@ function deed({ what, was, now, asked = [] }) {
 const line = (happening) => h('tr', { class: 'card' },
   h('th', { scope: 'row' }, dotted(moment(happening.at), happening.by), ' ', happening.state !== 'committed' && badge(happening)),
   h('td', {}, dotted(crewOf(happening), happening.incident, !happening.request?.includes(':') && happening.request)),
-  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(why({ cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`)))),
+  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(whyNot(happening.now?.length ? 'The first choice' : 'It', { cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`)))),
   h('td', {}, historyButton(happening.booking)));
 
 /** @param {Awaited<ReturnType<typeof load>>} answer */

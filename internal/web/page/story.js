@@ -52,6 +52,11 @@ const CAUSES = {
 const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 /** @type {(thing: { cause?: string, by?: string, reason?: string }) => string | undefined} */
 export const why = ({ cause, by, reason }) => sentence((cause === 'over_limit' && reason || CAUSES[cause]?.(by)) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
+/**
+ * whyNot says which unit a cause is about, where it stands beside another.
+ * @type {(unit: string, thing: { cause?: string, by?: string, reason?: string }) => string | undefined}
+ */
+export const whyNot = (unit, thing) => why(thing)?.replace(/^It /, `${unit} `);
 const told = (...sentences) => sentences.filter(Boolean).join(' ');
 
 // replacements names the slots that have come, each beside the one that it replaces. It leaves out a time that goes without saying.

@@ -15,7 +15,7 @@ import { hasPart, meet } from './names.js';
 import { perform } from './notices.js';
 import { diversionWords, offerWords, takeAll, takeLabel, takenWords } from './offers.js';
 import { radioWords } from './reach.js';
-import { needWords, why } from './story.js';
+import { needWords, whyNot } from './story.js';
 import { restOf } from './swap.js';
 import { user } from './user.js';
 import { count, crewOf, dotted, incidentWords, isOver, span } from './words.js';
@@ -126,7 +126,7 @@ function requestRow(offer, km, onTick) {
   return h('tr', { class: `card ${offer.urgent ? 'alarm' : ''}` },
     h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(offer.booking), onchange, ...key('tick') }), h('span', {}, who)) : who),
     h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine), offer.note && h('p', {}, `“${offer.note}”`)),
-    h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, WHY_UNFILLED[offer.cause] ?? why(offer), ' ', offer.state !== 'committed' && badge(offer))),
+    h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, WHY_UNFILLED[offer.cause] ?? whyNot('The wanted unit', offer), ' ', offer.state !== 'committed' && badge(offer))),
     h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), offer.divert && action('Divert…', 'divert', divert),
       button('Choose…', () => choose(offer), key('choose')),
       action('Withdraw', 'withdraw', withdraw), user.dispatches && historyButton(offer.booking))));
