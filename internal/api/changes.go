@@ -157,7 +157,7 @@ func tallyOf(list *state.ChangeList) client.Tally {
 func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 	sent := client.Change{
 		Booking: c.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Now), Asked: askedOf(c.Asked),
-		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.MarkOf(c, uint64(readAt)))),
+		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.AckTokenOf(c, uint64(readAt)))),
 		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Request: c.Request, OutOfService: c.OutOfService, Past: c.Past,
 	}
 	if c.Told != nil {
@@ -172,7 +172,7 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 			was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s schema.Slot) bool {
 				return slices.ContainsFunc(was, func(known schema.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
 			})...)
-			if mark := markAsSent(new(changes.MarkOf(other, uint64(readAt)))); len(sent.Mark)+len(mark) < joinedMarkMax {
+			if mark := markAsSent(new(changes.AckTokenOf(other, uint64(readAt)))); len(sent.Mark)+len(mark) < joinedMarkMax {
 				sent.Mark += markSeparator + mark
 			}
 			tentative = tentative || other.Tentative
@@ -199,9 +199,9 @@ func askedOf(slots []schema.Slot) (asked []client.Asked) {
 // opaque is the form of marks and tickets.
 var opaque = base64.RawURLEncoding.Strict()
 
-func markAsSent(m *changes.Mark) string { return opaque.EncodeToString(m.Append(nil)) }
+func markAsSent(m *changes.AckToken) string { return opaque.EncodeToString(m.Append(nil)) }
 
-func seenAsSent(marks []changes.Mark) *client.Seen {
+func seenAsSent(marks []changes.AckToken) *client.Seen {
 	seen := &client.Seen{Marks: make([]string, len(marks))}
 	for i := range marks {
 		seen.Marks[i] = markAsSent(&marks[i])
@@ -209,12 +209,12 @@ func seenAsSent(marks []changes.Mark) *client.Seen {
 	return seen
 }
 
-func marksOf(operation string, seen *client.Seen) ([]changes.Mark, *client.Problem) {
-	marks := make([]changes.Mark, 0, len(seen.Marks))
+func marksOf(operation string, seen *client.Seen) ([]changes.AckToken, *client.Problem) {
+	marks := make([]changes.AckToken, 0, len(seen.Marks))
 	for i, joined := range seen.Marks {
 		for given := range strings.SplitSeq(joined, markSeparator) {
 			row, err := opaque.DecodeString(given)
-			mark, sound := changes.ReadMark(string(row))
+			mark, sound := changes.ReadAckToken(string(row))
 			if err != nil || !sound {
 				return nil, within(operation, fieldProblem(booking.NotAMark(i)))
 			}

@@ -257,7 +257,7 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 		labels   = request{Op: booking.Amend, Booking: "book", Sets: booking.CrewPart, Crew: "H7"}
 		shown    = request{Op: booking.Book, By: stranger.By, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: []schema.Slot{{Resource: "T-14", Window: getT14.Needs[0].Window}}}}}
 		revival  = request{Op: booking.Amend, By: stranger.By, Booking: "earlier", Needs: wanting("T-15").Needs, Keep: true}
-		givesUp  = request{Op: booking.Seen, By: stranger.By, Marks: []changes.Mark{{Booking: "earlier", Owner: schema.NameHash("h7")}}}
+		givesUp  = request{Op: booking.Seen, By: stranger.By, Marks: []changes.AckToken{{Booking: "earlier", Owner: schema.NameHash("h7")}}}
 	)
 	for name, c := range map[string]struct {
 		committed      []request

@@ -66,7 +66,7 @@ func (p *plainBacklog) passed(id string) (last bayou.Vector, marked []string) {
 func marksOf(names []string) string {
 	var marks []byte
 	for _, name := range names {
-		marks = binary.BigEndian.AppendUint16(marks, markOf(name))
+		marks = binary.BigEndian.AppendUint16(marks, fingerprintOf(name))
 	}
 	return string(marks)
 }
@@ -136,7 +136,7 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 			hint := readPassed(b.passedHint(id, nil))
 			last, marked := p.passed(id)
 			_, withOwn := p.passed("no write's") // the write's own copies may be marked too
-			if !maps.Equal(hint.last, last) || len(last) > 0 && (hint.unmarked || !marksWithin(marksOf(marked), hint.marks) || !marksWithin(hint.marks, marksOf(withOwn))) {
+			if !maps.Equal(hint.last, last) || len(last) > 0 && (hint.tooMany || !marksWithin(marksOf(marked), hint.fingerprints) || !marksWithin(hint.fingerprints, marksOf(withOwn))) {
 				t.Fatalf("seed %d, step %d: the hint is %+v, for writes up to %v that act on %v", seed, step, hint, last, marked)
 			}
 			got, want := b.othersName(name, id), p.othersName(name, id)

@@ -107,7 +107,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 	var rows rowList
 	if holdsSession {
 		rows.add(authorRow, nameOf(w.Body))
-		rows.add(streamRow, streamMark(w.Stream)+nameOf(w.Body))
+		rows.add(streamRow, streamFingerprint(w.Stream)+nameOf(w.Body))
 	}
 	rows.addOrigin(w)
 	req := rs.loadIfAllowed(r, w)
@@ -261,32 +261,32 @@ const sessionStreamsMax = 8
 
 const anyStream = "\xff"
 
-func streamMark(s bayou.Stream) string { return string([]byte{byte(s >> 8), byte(s)}) }
+func streamFingerprint(s bayou.Stream) string { return string([]byte{byte(s >> 8), byte(s)}) }
 
 // Follows records in which other streams the request's session has writes that may be waiting.
 func (r *Request) Follows(waiting []bayou.Name) {
 	if r.Streams = anyStream; len(waiting) <= sessionStreamsMax {
 		r.Streams = ""
 		for _, n := range waiting {
-			r.Streams += streamMark(n.Stream)
+			r.Streams += streamFingerprint(n.Stream)
 		}
 	}
 }
 
 // addSession adds the earlier writes of a request's session. If it doesn't say which those are, any of its author's may be.
 func (l *rowList) addSession(req *Request) {
-	marks := req.Streams
+	streams := req.Streams
 	if req.IsOld() {
-		marks = anyStream
+		streams = anyStream
 	} else if req.Urgent {
 		return
 	}
-	if len(marks)%2 != 0 || len(marks) > 2*sessionStreamsMax {
+	if len(streams)%2 != 0 || len(streams) > 2*sessionStreamsMax {
 		l.add(authorRow, req.By.Name)
 		return
 	}
-	for ; marks != ""; marks = marks[2:] {
-		l.add(streamRow, marks[:2]+req.By.Name)
+	for ; streams != ""; streams = streams[2:] {
+		l.add(streamRow, streams[:2]+req.By.Name)
 	}
 }
 

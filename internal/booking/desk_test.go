@@ -175,7 +175,7 @@ func changesOf(r state.Reader, who schema.Author) []listed {
 func (f *fire) tells(who schema.Author, want ...string) {
 	f.Helper()
 	var got []string
-	var marks []changes.Mark
+	var marks []changes.AckToken
 	for _, c := range changesOf(f.Tables, who) {
 		got, marks = append(got, fmt.Sprintf("%s %v %s>%s %v", c.Booking, c.Kind, spell(c.Was), spell(c.Now), c.Cause)), append(marks, c.Mark)
 	}

@@ -22,18 +22,18 @@ import (
 type passed struct {
 	// last has the last write of each stream that may free a slot or take a unit out of service.
 	last bayou.Vector
-	// marks has two bytes for each crew and each client whose bookings those writes may free, and for each such unit.
-	marks string
-	// unmarked is set if those would be more than marksMax. The writes may then act on anything.
-	unmarked bool
+	// fingerprints has two bytes for each crew and each client whose bookings those writes may free, and for each such unit.
+	fingerprints string
+	// tooMany is set if those would be more than fingerprintsMax. The writes may then act on anything.
+	tooMany bool
 }
 
-const marksMax = 1024
+const fingerprintsMax = 1024
 
-// A mark stands for a name. Two may have the same one, which only has a copy declined for nothing.
-func markOf(s string) uint16 { return uint16(sumOf(s)) }
+// A fingerprint stands for a name. Two may have the same one, which only has a copy declined for nothing.
+func fingerprintOf(s string) uint16 { return uint16(sumOf(s)) }
 
-// clientOf returns the name that is marked for a booking. All ids without a client share one.
+// clientOf returns the name whose fingerprint stands for a booking. All ids without a client share one.
 func clientOf(id string) string {
 	if !schema.IsCounted(id) {
 		return ":"
@@ -70,7 +70,7 @@ func (r *Request) freesOf() []string {
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
 func (b *Backlog) passedHint(id string, broken []string) string {
-	var marked [noMark + 1]bool
+	var present [noFingerprint + 1]bool
 	last := bayou.Vector{}
 	for stream, s := range b.Index.streams {
 		for _, k := range slices.Backward(s.frees) {
@@ -80,23 +80,23 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 				}
 				last[stream] = s.seqOf(k)
 			}
-			marked[k.sum] = true
+			present[k.sum] = true
 		}
 	}
 	if len(last) == 0 {
 		return ""
 	}
 	for _, unit := range broken {
-		marked[markOf(fold.Key(unit))] = true
+		present[fingerprintOf(fold.Key(unit))] = true
 	}
-	var hint, marks []byte
-	for m := range noMark {
-		if marked[m] {
-			marks = binary.BigEndian.AppendUint16(marks, uint16(m))
+	var hint, fingerprints []byte
+	for m := range noFingerprint {
+		if present[m] {
+			fingerprints = binary.BigEndian.AppendUint16(fingerprints, uint16(m))
 		}
 	}
-	if len(marks) <= 2*marksMax {
-		hint = schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(marks))))
+	if len(fingerprints) <= 2*fingerprintsMax {
+		hint = schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(fingerprints))))
 	}
 	hint = binary.AppendUvarint(hint, uint64(len(last)))
 	for _, s := range slices.Sorted(maps.Keys(last)) {
@@ -105,20 +105,20 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 	return string(hint)
 }
 
-// readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the marks last, and marks bookings by their own ids.
+// readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the fingerprints last, and takes those of bookings from their own ids.
 func readPassed(hint string) passed {
-	p, in, marksFirst := passed{last: bayou.Vector{}}, schema.ReadRow(hint), strings.HasPrefix(hint, "\x00")
-	if marksFirst {
+	p, in, fingerprintsFirst := passed{last: bayou.Vector{}}, schema.ReadRow(hint), strings.HasPrefix(hint, "\x00")
+	if fingerprintsFirst {
 		in.Byte()
 		inner := schema.ReadRow(in.Text())
-		p.marks = inner.Text()
+		p.fingerprints = inner.Text()
 	}
 	for range in.Count(len(hint)) {
 		stream := bayou.Stream(in.Uint64())
 		p.last[stream] = in.Uint64()
 	}
-	if !marksFirst {
-		p.marks, p.unmarked = in.Rest(), in.Rest() == ""
+	if !fingerprintsFirst {
+		p.fingerprints, p.tooMany = in.Rest(), in.Rest() == ""
 	}
 	return p
 }
@@ -199,12 +199,12 @@ func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
 }
 
 func (p *passed) has(name string) bool {
-	for rest, m := p.marks, markOf(name); len(rest) >= 2; rest = rest[2:] {
+	for rest, m := p.fingerprints, fingerprintOf(name); len(rest) >= 2; rest = rest[2:] {
 		if uint16(rest[0])<<8|uint16(rest[1]) == m {
 			return true
 		}
 	}
-	return p.unmarked
+	return p.tooMany
 }
 
 // awaitsOrdinaryCopy reports whether a view has only the express copy of a write. That has no effect there: the primary may

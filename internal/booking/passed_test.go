@@ -202,7 +202,7 @@ func TestManyBrokenUnitsDoNotMakeAClashWait(t *testing.T) {
 
 // The hints are as that release wrote them, for a dispatcher's cancel of old:1 as write 1 of stream 2.
 func TestTheHintsOfRelease031AreUnderstood(t *testing.T) {
-	mark := func(name string) string { return string(binary.BigEndian.AppendUint16(nil, markOf(name))) }
+	mark := func(name string) string { return string(binary.BigEndian.AppendUint16(nil, fingerprintOf(name))) }
 	const last = "\x01\x02\x01"
 	for _, c := range []struct {
 		hint        string
@@ -227,7 +227,7 @@ func TestTheHintsOfRelease031AreUnderstood(t *testing.T) {
 
 func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing.T) {
 	on := func(unit string) []Need { return []Need{{Resource: unit, Window: schema.Window{Start: 600, End: 660}}} }
-	for _, others := range []int{0, 256, 2 * marksMax} {
+	for _, others := range []int{0, 256, 2 * fingerprintsMax} {
 		for _, c := range []struct {
 			broken, gets string
 			taken        []string // at the office
@@ -253,7 +253,7 @@ func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing
 			needs := on("T-1")
 			needs[0].Else = []Fallback{{Kind: "tender", WithinM: 20_000}}
 			w, _ := a.express(needs, true)
-			unmarked := others > marksMax && c.taken != nil // so any unit that it was not shown may be broken
+			unmarked := others > fingerprintsMax && c.taken != nil // so any unit that it was not shown may be broken
 			if got, declined := a.decide(w); got.Resource != c.gets || declined != (c.declined || unmarked) {
 				t.Errorf("%+v, behind %d others: it would get %v, and is declined: %t", c, others, got, declined)
 			}
@@ -264,7 +264,7 @@ func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing
 func FuzzPassed(f *testing.F) {
 	f.Add("\x00\x07\x02ab\x01\x07\x02\x02\x01\x02\x05")
 	f.Fuzz(func(t *testing.T, hint string) {
-		if p := readPassed(hint); len(p.marks)+len(p.last) > len(hint) || p.unmarked && p.marks != "" {
+		if p := readPassed(hint); len(p.fingerprints)+len(p.last) > len(hint) || p.tooMany && p.fingerprints != "" {
 			t.Errorf("it is read as %+v", p)
 		}
 	})

@@ -86,7 +86,7 @@ func (r *Request) namesManySlots() bool {
 			return true
 		}
 	}
-	return max(len(r.Shown.Slots), len(r.Again.Slots)) > NeedsMax || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return len(m.Slots) > NeedsMax })
+	return max(len(r.Shown.Slots), len(r.Again.Slots)) > NeedsMax || slices.ContainsFunc(r.Marks, func(m changes.AckToken) bool { return len(m.Slots) > NeedsMax })
 }
 
 // wasRefused reports whether an edit's author was first told that the booking stays as it is.

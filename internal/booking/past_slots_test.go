@@ -44,5 +44,5 @@ func TestManySlotsNeedLevel4AndShortNames(t *testing.T) {
 
 	f := newFire(t)
 	f.rules.FirstLevel = 3
-	f.do("a:1", Request{Op: Seen, By: ana, Marks: []changes.Mark{{Booking: "a:0", Owner: schema.NameHash(ana.Name), Slots: slots(33, 1)}}}, "rejected malformed")
+	f.do("a:1", Request{Op: Seen, By: ana, Marks: []changes.AckToken{{Booking: "a:0", Owner: schema.NameHash(ana.Name), Slots: slots(33, 1)}}}, "rejected malformed")
 }

@@ -48,34 +48,34 @@ type Need struct {
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
-	Booking              string            // Amend, Cancel, Release: the target
-	IfVersion            string            // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
-	Needs                []Need            // Book, Amend
-	For                  string            // Book, Amend: the owner, if it is not the author or is to change
-	Crew, Incident, Note string            // Book, and Amend as far as Sets goes; the note is also for Revoke
-	Number               string            // Book: that of its request within the incident, unless its own id serves
-	Sets                 Parts             // Amend: those of the three that it gives
-	At                   schema.Minute     // Release: zero for when it is accepted
-	Divert               []string          // Book: the bookings and holds that it may displace
-	Override             string            // Book, Amend: why no duty limit is to bind it
-	AtIncident           bool              // Book, Amend: a need may have no other place than the incident's; see LacksPlace
-	Describes            bool              // Put: it replaces the resource's attributes
-	Removes              bool              // PutIncident, PutLimit: only the name or the id counts
-	Registration         *state.Incident   // PutIncident
-	Limit                *state.Limit      // PutLimit
-	Resource             schema.Resource   // Put; Move uses ID and At, and OutOfService only ID
-	Sighted              uint32            // Move: when the unit was seen there, in seconds since 1970, or zero
-	Window               schema.Window     // OutOfService
-	Hold                 *schema.HoldTerms // PutHold; SwitchHold uses only ID
-	InForce              bool              // SwitchHold
-	Revocation           schema.Revocation // Revoke
-	Level                release.Level     // Upgrade
-	Before               schema.Minute     // Archive
-	SpareHolds           bool              // Archive
-	Marks                []changes.Mark    // Seen, Told
-	Conditions           []string          // Plan: that of each alternative, which may be empty
-	Steps                []Step            // Plan: those of all alternatives, in order
-	WriteNote            string            // any operation: about the write itself
+	Booking              string             // Amend, Cancel, Release: the target
+	IfVersion            string             // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
+	Needs                []Need             // Book, Amend
+	For                  string             // Book, Amend: the owner, if it is not the author or is to change
+	Crew, Incident, Note string             // Book, and Amend as far as Sets goes; the note is also for Revoke
+	Number               string             // Book: that of its request within the incident, unless its own id serves
+	Sets                 Parts              // Amend: those of the three that it gives
+	At                   schema.Minute      // Release: zero for when it is accepted
+	Divert               []string           // Book: the bookings and holds that it may displace
+	Override             string             // Book, Amend: why no duty limit is to bind it
+	AtIncident           bool               // Book, Amend: a need may have no other place than the incident's; see LacksPlace
+	Describes            bool               // Put: it replaces the resource's attributes
+	Removes              bool               // PutIncident, PutLimit: only the name or the id counts
+	Registration         *state.Incident    // PutIncident
+	Limit                *state.Limit       // PutLimit
+	Resource             schema.Resource    // Put; Move uses ID and At, and OutOfService only ID
+	Sighted              uint32             // Move: when the unit was seen there, in seconds since 1970, or zero
+	Window               schema.Window      // OutOfService
+	Hold                 *schema.HoldTerms  // PutHold; SwitchHold uses only ID
+	InForce              bool               // SwitchHold
+	Revocation           schema.Revocation  // Revoke
+	Level                release.Level      // Upgrade
+	Before               schema.Minute      // Archive
+	SpareHolds           bool               // Archive
+	Marks                []changes.AckToken // Seen, Told
+	Conditions           []string           // Plan: that of each alternative, which may be empty
+	Steps                []Step             // Plan: those of all alternatives, in order
+	WriteNote            string             // any operation: about the write itself
 	By                   schema.Author
 
 	// Two copies of a request may differ in the client's wishes.

@@ -28,7 +28,7 @@ func (seenOp) append(b []byte, r *Request) []byte {
 }
 
 func (seenOp) read(in reader, r *Request) bool {
-	r.Marks = make([]changes.Mark, in.Count(MarksMax))
+	r.Marks = make([]changes.AckToken, in.Count(MarksMax))
 	for i := range r.Marks {
 		r.Marks[i].Read(&in.RowReader)
 	}
@@ -78,16 +78,16 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *schema.Resul
 	if counts {
 		res.Given = req.By.Credentials()
 	}
-	recordMarks(r, w, req, res, counts, func(*changes.Mark) string { return res.By })
+	recordMarks(r, w, req, res, counts, func(*changes.AckToken) string { return res.By })
 }
 
 // recordMarks makes each mark an answer to its owner, if that has the name which is given for it. If the marks count, they replace what they name.
-func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, counts bool, nameFor func(*changes.Mark) string) {
+func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, counts bool, nameFor func(*changes.AckToken) string) {
 	notices, tellings := schema.Result{By: res.By}, schema.Result{}
 	var rows []schema.Row
 	var names []string
 	for i, m := range req.Marks {
-		name, again := nameFor(&m), func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
+		name, again := nameFor(&m), func(o changes.AckToken) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
 		if m.Owner != schema.NameHash(name) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
 			continue
 		}

@@ -45,7 +45,7 @@ func lastAboutSlots(n *schema.Notice) *schema.Answer {
 }
 
 // withdrawsAnothers reports whether the write is a dispatcher's cancel of the book under which a crew's request is listed.
-func (t *teller) withdrawsAnothers() bool {
+func (t *decided) withdrawsAnothers() bool {
 	row := &t.before
 	if t.req.Op != Cancel || t.res.Outcome != schema.Applied || !t.req.storesRequests() || t.req.instead != nil ||
 		t.req.By.Rights < schema.Dispatcher || row.Status < schema.StatusDiverted || row.Owner == t.res.By {
@@ -57,7 +57,7 @@ func (t *teller) withdrawsAnothers() bool {
 }
 
 // tellOfWithdrawal gives the owner a change, even if it has acknowledged the loss. It may be waiting for dispatch to send a unit.
-func (t *teller) tellOfWithdrawal() {
+func (t *decided) tellOfWithdrawal() {
 	n, word, asked := t.r.Notice(t.id, t.before.Owner), t.unknown(), requestOf(t.r, &t.before).Asked
 	word.Until = schema.EndOf(asked)
 	nameLoss(t.r, t.w, t.req, &n, &t.before, &t.after)

@@ -292,7 +292,7 @@ func (v *sagaView) readAfter(g saga, order ...int) word {
 		defer v.pop()
 	}
 	b, _ := v.view.Booking("a:1")
-	m := changes.MarkOf(&state.Change{Booking: "a:1", Labels: schema.Labels{Owner: ana.Name}, Now: b.Slots, Answers: v.view.Notice("a:1", ana.Name).Answers, Head: v.view.Head()}, 0)
+	m := changes.AckTokenOf(&state.Change{Booking: "a:1", Labels: schema.Labels{Owner: ana.Name}, Now: b.Slots, Answers: v.view.Notice("a:1", ana.Name).Answers, Head: v.view.Head()}, 0)
 	m.Slots = slices.Clone(m.Slots)
 	return seenOf(m)
 }

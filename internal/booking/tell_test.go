@@ -77,7 +77,7 @@ func (s telling) late(id string, r Request) *schema.Result {
 	return s.at(laptop, id, r)
 }
 
-type aMark = changes.Mark
+type aMark = changes.AckToken
 
 // A listed is a change with its mark.
 type listed struct {
@@ -87,7 +87,7 @@ type listed struct {
 
 func listOf(r state.Reader, f state.Filter, now schema.Minute) (all []listed) {
 	for _, c := range r.Changes(f, now, state.Cursor{}, MarksMax).Changes {
-		mark := changes.MarkOf(&c, 0)
+		mark := changes.AckTokenOf(&c, 0)
 		c.Answers, c.Head = nil, 0
 		all = append(all, listed{c, mark})
 	}

@@ -18,7 +18,7 @@ type toldOp struct{ seenOp }
 func (toldOp) check(r *Request) *FieldError {
 	if len(r.Marks) > ToldMax {
 		return tooMany("marks", len(r.Marks), ToldMax)
-	} else if i := slices.IndexFunc(r.Marks, func(m changes.Mark) bool { return m.IsOld() }); i >= 0 {
+	} else if i := slices.IndexFunc(r.Marks, func(m changes.AckToken) bool { return m.IsOld() }); i >= 0 {
 		return NotAMark(i)
 	}
 	return seenOp{}.check(r)
@@ -28,11 +28,11 @@ func (toldOp) check(r *Request) *FieldError {
 // later comes to differ from what was told, that is a change, even if the booking is then as the crew had first been shown.
 func (toldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
 	res.Outcome = schema.Applied
-	recordMarks(r, w, req, res, false, func(m *changes.Mark) string { return r.Addressee(m.Booking, m.Owner) })
+	recordMarks(r, w, req, res, false, func(m *changes.AckToken) string { return r.Addressee(m.Booking, m.Owner) })
 	return workPerMark * len(req.Marks)
 }
 
-func addTelling(res *schema.Result, m *changes.Mark) {
+func addTelling(res *schema.Result, m *changes.AckToken) {
 	t := schema.Telling{Owner: m.Owner, Slots: m.Slots, Through: m.Replaces.Through, Named: m.Replaces.Named, Outages: m.Outages}
 	e := res.Add(schema.PutTelling)
 	e.Of, e.Note = m.Booking, t.Row()

@@ -66,8 +66,8 @@ func TestAnswersThatReplaceEachOtherLeaveOneOpen(t *testing.T) {
 
 func TestAMarkNamesAsManyOutagesAsFit(t *testing.T) {
 	c := state.Change{Booking: "a:1", Outages: make([]uint32, 5000)}
-	m := MarkOf(&c, 0)
-	if size := len(m.Append(nil)); len(m.Outages) < 1900 || size > markBytesMax+2 {
+	m := AckTokenOf(&c, 0)
+	if size := len(m.Append(nil)); len(m.Outages) < 1900 || size > ackTokenBytesMax+2 {
 		t.Errorf("the mark names %d outages in %d bytes", len(m.Outages), size)
 	}
 }
@@ -75,14 +75,14 @@ func TestAMarkNamesAsManyOutagesAsFit(t *testing.T) {
 // Any row is refused, or is the one row of its mark.
 func FuzzMark(f *testing.F) {
 	slots := []schema.Slot{{Resource: "A", Window: schema.Window{Start: 60, End: 120}}}
-	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []schema.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
-	if read, ok := ReadMark(string(m.Append(nil))); !ok || !reflect.DeepEqual(read, m) {
+	m := AckToken{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []schema.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
+	if read, ok := ReadAckToken(string(m.Append(nil))); !ok || !reflect.DeepEqual(read, m) {
 		f.Fatalf("%+v is read as %+v", m, read)
 	}
 	f.Add(string(m.Append(nil)))
 	f.Add("\x03a:1\x07\x00\x00\x00\x01\x01A\x3c\x3c\x00") // of rules level 2
 	f.Fuzz(func(t *testing.T, row string) {
-		if m, ok := ReadMark(row); ok && string(m.Append(nil)) != row {
+		if m, ok := ReadAckToken(row); ok && string(m.Append(nil)) != row {
 			t.Errorf("%q is written back as %q", row, m.Append(nil))
 		}
 	})

@@ -174,7 +174,7 @@ func TestPendingIsRecordedAgainAfterItWasAcknowledged(t *testing.T) {
 		return g.db.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes
 	}
 	g.send(&Session{Commit: 900}, sub)
-	seen := through(1, booking.Request{Op: booking.Seen, Marks: []changes.Mark{changes.MarkOf(&listed()[0], 0)}})
+	seen := through(1, booking.Request{Op: booking.Seen, Marks: []changes.AckToken{changes.AckTokenOf(&listed()[0], 0)}})
 	seen.ID = "seen"
 	if g.send(new(Session), seen); len(listed()) != 0 {
 		t.Fatalf("setup: the list has %+v", listed())

@@ -314,7 +314,7 @@ func (w *word) set(label aspect, to string) {
 func (t *Sheet) takeMarks(e *client.Entry) {
 	for i, text := range e.Write.Seen.Marks {
 		encoded, _ := base64.RawURLEncoding.DecodeString(text) // the log has only sound ones
-		mark, _ := changes.ReadMark(string(encoded))
+		mark, _ := changes.ReadAckToken(string(encoded))
 		if mark.Owner != schema.NameHash(e.By.Name) || slices.Contains(e.Outdated, i) {
 			continue
 		}

@@ -80,7 +80,7 @@ func (l logged) entry(n int) *client.Entry {
 	case l.Release != nil:
 		l.Release = &client.Release{Booking: id, At: l.Release.At}
 	case l.Seen != nil:
-		mark := changes.Mark{Booking: id, Owner: schema.NameHash(cmp.Or(l.owner, "e41"))}
+		mark := changes.AckToken{Booking: id, Owner: schema.NameHash(cmp.Or(l.owner, "e41"))}
 		if l.incident != "" {
 			mark.Labelled = (&schema.Row{Labels: schema.Labels{Incident: l.incident}, Noted: id}).LabelSum()
 		}

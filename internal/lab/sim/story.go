@@ -40,7 +40,7 @@ func (l *ledger) describe(w *bayou.Write, ids []string) string {
 	if r.Op == booking.Put || r.Op == booking.Move {
 		resource = l.requests.writes[submissionOf(w)].resource()
 	}
-	mark := slices.IndexFunc(r.Marks, func(m changes.Mark) bool { return slices.Contains(ids, m.Booking) })
+	mark := slices.IndexFunc(r.Marks, func(m changes.AckToken) bool { return slices.Contains(ids, m.Booking) })
 	concerns := func(id string) bool {
 		return id != "" && (id == w.ID || fold.Same(resource, id) ||
 			slices.ContainsFunc(parts, func(s booking.Step) bool {

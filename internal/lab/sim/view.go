@@ -139,7 +139,7 @@ func (p *process) partNeedsOverlay(r *booking.Step, result string) bool {
 		return true // only a commit finds that the clock in its ticket was fast
 	}
 	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && schema.OutcomeOf(result).Repeats() ||
-		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
+		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.AckToken) bool { return ahead(m.Replaces) })
 }
 
 func (r *plainReplay) isCommitted(n bayou.Name) bool {

@@ -83,7 +83,7 @@ func (m *writeModel) marks(from *sender) {
 			given.Owner == author, given.ReadAt == here, given.ReadAt != here && given.ReadAt != 0, given.Forgotten, len(given.Outages) > 0,
 			given.Labelled != 0, uint8(len(given.Slots)), scopeHeadOf(&given.Replaces),
 		}, nil, spellMarkHead).key
-		mark := changes.Mark{Booking: m.reference(given.Booking, from), Owner: author, Forgotten: h.forgotten}
+		mark := changes.AckToken{Booking: m.reference(given.Booking, from), Owner: author, Forgotten: h.forgotten}
 		if !h.own {
 			mark.Owner = uint32(m.bits(uint64(given.Owner), 32))
 		}

@@ -44,7 +44,7 @@ func addedWrites() (ws []*bayou.Write) {
 		{Op: booking.Release, Booking: "a:1", IfVersion: "a:4", At: 700, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: slots[1:]}}},
 		{Op: booking.Release, Booking: "a:1", Copy: booking.Copy{Shown: booking.Shown{At: 700}}},
 		{Op: booking.Move, Resource: schema.Resource{ID: "T-1", At: geo.Point{Lat: 44e7, Lon: -121e7}}, Copy: booking.Copy{Accepted: 1, Lines: ticketed.Lines}},
-		{Op: booking.Seen, Copy: booking.Copy{Outdated: []int{1}}, Marks: []changes.Mark{
+		{Op: booking.Seen, Copy: booking.Copy{Outdated: []int{1}}, Marks: []changes.AckToken{
 			{Booking: "a:1", Owner: schema.NameHash(""), Slots: slots, Replaces: ticketed.Replaces, ReadAt: 1, Outages: []uint32{0, math.MaxUint32}},
 			{Booking: "x1y2", Owner: 7, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1},
 		}},

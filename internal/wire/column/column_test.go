@@ -139,7 +139,7 @@ func oddRequests(id string) []booking.Request {
 		}},
 		{Op: booking.Amend, Booking: id, IfVersion: id, Copy: booking.Copy{Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}}},
 		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
-		{Op: booking.Seen, Marks: []changes.Mark{{Booking: id}}},
+		{Op: booking.Seen, Marks: []changes.AckToken{{Booking: id}}},
 		{Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Pending: true}}},
 		{Op: booking.Put, Copy: booking.Copy{After: make([]bayou.Name, booking.AfterMax)}},
 		{Op: booking.Put, Resource: schema.Resource{ID: id}},
