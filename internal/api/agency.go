@@ -16,6 +16,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 	"emberline/internal/trust"
 	"emberline/internal/warn"
 )
@@ -41,9 +42,9 @@ func (rd *reader) agencyRoutes() []route {
 }
 
 func (rd *reader) listIncidents(c *call) (any, error) {
-	var all []*state.Incident
+	var all []*register.Incident
 	err := rd.read(c, func(view state.Reader) { all = slices.Clone(view.Incidents()) })
-	slices.SortStableFunc(all, func(a, b *state.Incident) int { return cmp.Compare(a.Standing(), b.Standing()) })
+	slices.SortStableFunc(all, func(a, b *register.Incident) int { return cmp.Compare(a.Standing(), b.Standing()) })
 	var list client.Incidents
 	for _, i := range all {
 		lat, lon := i.At.Degrees()
@@ -53,7 +54,7 @@ func (rd *reader) listIncidents(c *call) (any, error) {
 }
 
 func (rd *reader) listLimits(c *call) (any, error) {
-	var all []*state.Limit
+	var all []*register.Limit
 	err := rd.read(c, func(view state.Reader) { all = view.Limits() })
 	var list client.Limits
 	for _, l := range all {
@@ -133,9 +134,9 @@ func priorityOf(view state.Reader, incident string) int32 {
 	return 0
 }
 
-func incidentOf(op *client.PutIncident) (i *state.Incident, p *client.Problem) {
-	if i = (&state.Incident{Name: op.Name}); op.Priority < 0 || op.Priority > state.PriorityMax {
-		return i, invalid("priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", state.PriorityMax))
+func incidentOf(op *client.PutIncident) (i *register.Incident, p *client.Problem) {
+	if i = (&register.Incident{Name: op.Name}); op.Priority < 0 || op.Priority > register.PriorityMax {
+		return i, invalid("priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", register.PriorityMax))
 	} else if !op.Remove {
 		i.Priority = uint8(op.Priority)
 		i.At, p = pointOf(op.Lat, op.Lon)
@@ -152,7 +153,7 @@ func incidentAsSent(r *booking.Request) *client.PutIncident {
 }
 
 // limitOf leaves hours that are out of range as none, which the rules refuse by name.
-func limitOf(op *client.PutLimit) *state.Limit {
+func limitOf(op *client.PutLimit) *register.Limit {
 	minutes := func(hours float64) schema.Minute {
 		if hours < 0 || hours*60 > booking.LimitWindowMax {
 			return 0
@@ -160,9 +161,9 @@ func limitOf(op *client.PutLimit) *state.Limit {
 		return schema.Minute(math.Round(hours * 60))
 	}
 	if op.Remove {
-		return &state.Limit{ID: op.ID}
+		return &register.Limit{ID: op.ID}
 	}
-	return &state.Limit{ID: op.ID, Kind: op.Kind, Tag: op.Tag, Most: minutes(op.Hours), Per: minutes(op.InHours)}
+	return &register.Limit{ID: op.ID, Kind: op.Kind, Tag: op.Tag, Most: minutes(op.Hours), Per: minutes(op.InHours)}
 }
 
 func limitAsSent(r *booking.Request) *client.PutLimit {

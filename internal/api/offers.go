@@ -13,6 +13,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 	"emberline/internal/trust"
 )
 
@@ -82,13 +83,13 @@ func (rd *reader) listOffers(c *call) (any, error) {
 	var requests []state.Unfilled
 	var mayBeFilledBy [][]client.Booking
 	var stock *fill.Stock
-	var incidents []*state.Incident // of each request
-	var noted []string              // for each of the first requests, while they are urgent: the write that has its note
+	var incidents []*register.Incident // of each request
+	var noted []string                 // for each of the first requests, while they are urgent: the write that has its note
 	// A request that may have its unit already gets an offer only if it is asked for by name.
 	inDoubt := func(i int) bool { return len(mayBeFilledBy[i]) > 0 && asked.request == "" }
 	err := rd.read(c, func(view state.Reader) {
 		requests, answer.More = asked.requests(view)
-		mayBeFilledBy, incidents = make([][]client.Booking, len(requests)), make([]*state.Incident, len(requests))
+		mayBeFilledBy, incidents = make([][]client.Booking, len(requests)), make([]*register.Incident, len(requests))
 		doubles, open := view.Doubles(asked.filter.Owner, asked.terms.Now), make([]*state.Unfilled, len(requests))
 		for i := range requests {
 			incidents[i] = view.Incident(requests[i].Incident)

@@ -10,7 +10,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 const (
@@ -94,7 +94,7 @@ func writeRules() map[string]map[string]rule {
 		"Need":        {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":       {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Resource":    {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags, "attributes": attributes},
-		"PutIncident": {"name": textOf(namePattern, 1, booking.LabelMax), "lat": rangeOf(latitude), "lon": rangeOf(longitude), "priority": rangeOf(between(huma.TypeInteger, 0, state.PriorityMax))},
+		"PutIncident": {"name": textOf(namePattern, 1, booking.LabelMax), "lat": rangeOf(latitude), "lon": rangeOf(longitude), "priority": rangeOf(between(huma.TypeInteger, 0, register.PriorityMax))},
 		"PutLimit":    {"id": target, "kind": optionalName, "tag": textOf(namePattern, 0, booking.TagMax), "hours": hours, "in_hours": hours},
 		"Fallback": {
 			"resource": optionalName, "kind": optionalName, "within_km": rangeOf(radius), "tags": tags,

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A dozen units are booked up to their duty limits, while each round also moves them and changes their attributes, the limits and the incident.
@@ -68,11 +68,11 @@ func drawAgencyWrites(rng *rand.Rand, n int) (writes []*bayou.Write) {
 		case i < units:
 			r = put(i)
 		case i == units || kind == 0:
-			r = booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "day", Kind: "tender", Most: schema.Minute(180 + 60*rng.IntN(3)), Per: 1440}}
+			r = booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "day", Kind: "tender", Most: schema.Minute(180 + 60*rng.IntN(3)), Per: 1440}}
 		case kind == 1:
-			r = booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "night", Tag: "night", Most: 240, Per: 2880}, Removes: rng.IntN(3) == 0}
+			r = booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "night", Tag: "night", Most: 240, Per: 2880}, Removes: rng.IntN(3) == 0}
 		case kind < 4:
-			r = booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: "Ridge", At: place()}, Removes: rng.IntN(4) == 0}
+			r = booking.Request{Op: booking.PutIncident, Registration: &register.Incident{Name: "Ridge", At: place()}, Removes: rng.IntN(4) == 0}
 		case kind < 14:
 			r = put(rng.IntN(units))
 		case kind < 30:

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A duty limit is one more part of the dependency check. A slot fails it if the time that it adds to its booking, from the
@@ -22,7 +23,7 @@ const (
 
 // A dutyCheck is scratch space.
 type dutyCheck struct {
-	limits []*state.Limit
+	limits []*register.Limit
 	times  []schema.Window
 }
 
@@ -46,7 +47,7 @@ func (d *dutyCheck) add(resource string, slots ...schema.Slot) {
 }
 
 // passed returns the first limit that the times pass in some window which overlaps an added slot, or nil.
-func (d *dutyCheck) passed(reach schema.Window, added ...schema.Slot) *state.Limit {
+func (d *dutyCheck) passed(reach schema.Window, added ...schema.Slot) *register.Limit {
 	load := schema.WorkloadOf(d.times, reach)
 	for _, l := range d.limits {
 		for _, s := range added {
@@ -132,12 +133,12 @@ func (t *trial) Booked(times []schema.Window, resource string, w schema.Window, 
 }
 
 // LimitInWay returns a duty limit that a new booking of a resource would pass, or nil.
-func LimitInWay(r state.Reader, resource string, w schema.Window, now schema.Minute) *state.Limit {
+func LimitInWay(r state.Reader, resource string, w schema.Window, now schema.Minute) *register.Limit {
 	return limitInWay(r, schema.Slot{Resource: resource, Window: w}, now, "")
 }
 
 // limitInWay is that for a slot of a booking which would have some others too.
-func limitInWay(r state.Reader, slot schema.Slot, now schema.Minute, except string, others ...schema.Slot) *state.Limit {
+func limitInWay(r state.Reader, slot schema.Slot, now schema.Minute, except string, others ...schema.Slot) *register.Limit {
 	d := dutyCheck{limits: r.LimitsOn(nil, slot.Resource)}
 	added, toCome := from(slot, now)
 	if len(d.limits) == 0 || !toCome {
@@ -154,7 +155,7 @@ func limitInWay(r state.Reader, slot schema.Slot, now schema.Minute, except stri
 func explainLimit(r state.Reader, booking string, need *Need, incidentPlace *geo.Point) string {
 	subject, limits := cmp.Or(need.Resource, "the wanted resource"), r.Limits()
 	if l := limitInWay(r, schema.Slot{Resource: need.Resource, Window: need.Window}, 0, booking); l != nil {
-		limits = []*state.Limit{l}
+		limits = []*register.Limit{l}
 	} else if need.Resource != "" {
 		limits = r.LimitsOn(nil, need.Resource)
 	} else if len(need.Else) > 0 {

@@ -7,12 +7,13 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 var chief = schema.Author{Name: "chief", Rights: schema.Admin}
 
 func limiting(id string, most, per schema.Minute) Request {
-	return Request{Op: PutLimit, By: chief, Limit: &state.Limit{ID: id, Kind: "Tender", Most: most, Per: per}}
+	return Request{Op: PutLimit, By: chief, Limit: &register.Limit{ID: id, Kind: "Tender", Most: most, Per: per}}
 }
 
 // dutyStories begin with a limit of 100 minutes in any 300.
@@ -61,10 +62,10 @@ func TestADutyLimitBindsEveryBooking(t *testing.T) {
 			f.do("a:3", orAnyTender("A1160-1220"), "rejected over_limit")
 		},
 		"by a tag, and no longer once it is removed": func(f *fire) {
-			f.do("limit:2", Request{Op: PutLimit, By: chief, Limit: &state.Limit{ID: "shift", Tag: "Type1", Most: 50, Per: 300}}, "applied")
+			f.do("limit:2", Request{Op: PutLimit, By: chief, Limit: &register.Limit{ID: "shift", Tag: "Type1", Most: 50, Per: 300}}, "applied")
 			f.do("put:1", putAt("A", 44, -121).from(dispatcher).with(func(r *Request) { r.Resource.Tags = []string{"type1"} }), "applied")
 			f.do("a:1", wants("AB1000-1200"), "booked B1000-1200")
-			f.do("limit:3", Request{Op: PutLimit, By: chief, Limit: &state.Limit{ID: "shift"}, Removes: true}, "applied")
+			f.do("limit:3", Request{Op: PutLimit, By: chief, Limit: &register.Limit{ID: "shift"}, Removes: true}, "applied")
 			f.do("a:2", wants("A1000-1200"), "booked A1000-1200")
 		},
 		"an amend is judged by the time that it adds": func(f *fire) {

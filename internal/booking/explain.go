@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // Explain words the reason for the result of the write with this id, or returns "" if the
@@ -85,7 +86,7 @@ func Explain(r state.Reader, id string, req *Request, res *schema.Result) string
 		return "you changed the same thing later, and that change stands"
 	case schema.CauseTooMany:
 		if req != nil && (req.Op == PutIncident || req.Op == PutLimit) {
-			return fmt.Sprintf("there can be only %d incidents and %d duty limits; remove some", state.IncidentsMax, state.LimitsMax)
+			return fmt.Sprintf("there can be only %d incidents and %d duty limits; remove some", register.IncidentsMax, register.LimitsMax)
 		}
 		return fmt.Sprintf("there can be only %d holds that are not over, %d in all, and %d service windows of one resource; end some", HoldsMax, HoldsKeptMax, ServiceWindowsMax)
 	case schema.CauseChanged:

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // This file has the operations on incidents and duty limits. place.go and duty.go have what those mean for a booking.
@@ -32,9 +33,9 @@ func (putIncidentOp) append(b []byte, r *Request) []byte {
 func (putIncidentOp) read(in reader, r *Request) bool {
 	name := in.Text()
 	if r.Removes = in.Done(); r.Removes {
-		r.Registration = &state.Incident{Name: name}
+		r.Registration = &register.Incident{Name: name}
 	} else {
-		r.Registration = state.ReadIncident(name, in.Rest())
+		r.Registration = register.ReadIncident(name, in.Rest())
 	}
 	return r.Registration != nil
 }
@@ -43,10 +44,10 @@ func (putIncidentOp) check(r *Request) *FieldError {
 	i := r.Registration
 	if e := checkName("name", i.Name, LabelMax); e != nil {
 		return e
-	} else if strings.TrimSpace(i.Name) == "" || state.IncidentKey(i.Name) == "" {
+	} else if strings.TrimSpace(i.Name) == "" || register.IncidentKey(i.Name) == "" {
 		return &FieldError{"name", "is blank", "give the incident's name, such as Cedar"}
-	} else if i.Priority > state.PriorityMax {
-		return &FieldError{"priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", state.PriorityMax)}
+	} else if i.Priority > register.PriorityMax {
+		return &FieldError{"priority", "is out of range", fmt.Sprintf("give 1 for the highest, up to %d, or leave it out", register.PriorityMax)}
 	}
 	return checkPoint(i.At)
 }
@@ -56,11 +57,11 @@ func (putIncidentOp) couldGive(r *Request, e *schema.Effect) bool {
 }
 
 func (putIncidentOp) target(r *Request) schema.Target {
-	return schema.Target{Table: schema.IncidentTable, ID: state.IncidentKey(r.Registration.Name)}
+	return schema.Target{Table: schema.IncidentTable, ID: register.IncidentKey(r.Registration.Name)}
 }
 
 func (putIncidentOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
-	full := len(r.Incidents()) >= state.IncidentsMax && r.Incident(req.Registration.Name) == nil
+	full := len(r.Incidents()) >= register.IncidentsMax && r.Incident(req.Registration.Name) == nil
 	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutIncident, Of: req.Registration.Name, Note: req.incidentRow()}, full)
 	return len(r.Incidents()) / entriesPerWork
 }
@@ -98,9 +99,9 @@ func (putLimitOp) append(b []byte, r *Request) []byte {
 func (putLimitOp) read(in reader, r *Request) bool {
 	id := in.Text()
 	if r.Removes = in.Done(); r.Removes {
-		r.Limit = &state.Limit{ID: id}
+		r.Limit = &register.Limit{ID: id}
 	} else {
-		r.Limit = state.ReadLimit(id, in.Rest())
+		r.Limit = register.ReadLimit(id, in.Rest())
 	}
 	return r.Limit != nil
 }
@@ -133,7 +134,7 @@ func (putLimitOp) target(r *Request) schema.Target {
 }
 
 func (putLimitOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
-	full := len(r.Limits()) >= state.LimitsMax && !slices.ContainsFunc(r.Limits(), func(l *state.Limit) bool { return l.ID == req.Limit.ID })
+	full := len(r.Limits()) >= register.LimitsMax && !slices.ContainsFunc(r.Limits(), func(l *register.Limit) bool { return l.ID == req.Limit.ID })
 	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, full)
 	return 0
 }

@@ -9,10 +9,11 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 func registering(name string, at geo.Point, priority uint8) Request {
-	return Request{Op: PutIncident, By: dispatcher, Registration: &state.Incident{Name: name, At: at, Priority: priority}}
+	return Request{Op: PutIncident, By: dispatcher, Registration: &register.Incident{Name: name, At: at, Priority: priority}}
 }
 
 func (r Request) at(incident string) Request {
@@ -93,7 +94,7 @@ func TestTheRegisterKeepsAnAuthorsLastWord(t *testing.T) {
 	f.do("hq:4", registering(name, geo.Point{}, 0).with(func(r *Request) { r.Removes = true }), "applied")
 	f.do("hq:3", registering(name, atCamp, 2), "rejected superseded")
 	equal(t, "the sum", f.Sum(), empty)
-	for i := range state.LimitsMax {
+	for i := range register.LimitsMax {
 		f.do(fmt.Sprint("l:", i), limiting(fmt.Sprint("l", i), 1, 2), "applied")
 	}
 	f.do("l:98", limiting("more", 1, 2), "rejected too_many")
@@ -181,7 +182,7 @@ func TestWhatIsNewNeedsItsLevel(t *testing.T) {
 }
 
 func TestBadEntriesNameTheirField(t *testing.T) {
-	limit := func(l state.Limit) Request { return Request{Op: PutLimit, Limit: &l} }
+	limit := func(l register.Limit) Request { return Request{Op: PutLimit, Limit: &l} }
 	many := map[string]string{}
 	for i := range AttributesMax + 1 {
 		many[fmt.Sprint("a", i)] = "x"
@@ -197,8 +198,8 @@ func TestBadEntriesNameTheirField(t *testing.T) {
 		{limiting("l", 0, 2), "put_limit.hours"},
 		{limiting("l", 2, 2), "put_limit.hours"},
 		{limiting("l", 1, LimitWindowMax+1), "put_limit.in_hours"},
-		{limit(state.Limit{ID: "l", Most: 1, Per: 2}), "put_limit.kind"},
-		{limit(state.Limit{ID: "l", Kind: "k", Tag: "t", Most: 1, Per: 2}), "put_limit.tag"},
+		{limit(register.Limit{ID: "l", Most: 1, Per: 2}), "put_limit.kind"},
+		{limit(register.Limit{ID: "l", Kind: "k", Tag: "t", Most: 1, Per: 2}), "put_limit.tag"},
 		{describing("A", map[string]string{"Tail No": "x"}), "put_resource.attributes"},
 		{describing("A", many), "put_resource.attributes"},
 		{describing("A", map[string]string{"phone": "1\n2"}), "put_resource.attributes.phone"},

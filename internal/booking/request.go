@@ -6,7 +6,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A Fallback is one step of a merge procedure: another Resource, a search for the nearest

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // An office has the tenders A, B and C, in a row to the north. It commits an administrator's writes.
@@ -25,7 +26,7 @@ func newOffice(t *testing.T) *office {
 		o.do("", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: id, Kind: "tender", InService: true, At: geo.PointAt(44+float64(i)/10, -121)}})
 	}
 	for name, priority := range map[string]uint8{"High": 1, "Middle": 3, "Low": 5} {
-		o.do("", booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: geo.PointAt(44, -121), Priority: priority}})
+		o.do("", booking.Request{Op: booking.PutIncident, Registration: &register.Incident{Name: name, At: geo.PointAt(44, -121), Priority: priority}})
 	}
 	return o
 }
@@ -75,7 +76,7 @@ func (o *office) expect(want ...string) {
 
 func TestNoOfferPassesADutyLimit(t *testing.T) {
 	o := newOffice(t)
-	o.do("", booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
+	o.do("", booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
 	o.book("a", "", "A", 900, 1000)
 	for i := range schema.Minute(3) {
 		o.book(fmt.Sprint("late-", i), "", "A", 1000+60*i, 1060+60*i)

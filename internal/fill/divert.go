@@ -8,6 +8,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A Diversion is how a request that nothing free can fill could be filled at the cost of less important incidents.
@@ -34,7 +35,7 @@ func (s *Stock) suggestDiversions(offers []Offer) {
 	}
 	ended, left := map[string]bool{}, diversionsMax
 	for i := 0; i < len(offers) && left > 0; i++ {
-		if len(offers[i].Parts) == 0 && len(s.requests[i]) > 0 && s.standings[i] < state.PriorityMax {
+		if len(offers[i].Parts) == 0 && len(s.requests[i]) > 0 && s.standings[i] < register.PriorityMax {
 			offers[i].Divert, left = s.diversionFor(s.requests[i], s.standings[i], ended), left-1
 		}
 	}
@@ -78,7 +79,7 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 		if _, closed := u.closed.clash(q.Window); closed || distance > q.reach || !q.suits[q.pool.glances[i].tags] {
 			continue
 		}
-		cost := uint8(state.PriorityMax + 1)
+		cost := uint8(register.PriorityMax + 1)
 		for _, c := range u.claims {
 			if c.Overlaps(q.Window) && ended[c.Booking] {
 				cost = 0

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A Stock is some requests, and the calendars of the units that might fill them. It shares nothing with a view.
@@ -38,7 +39,7 @@ type unit struct {
 	position geo.Vector
 	busy     calendar
 	covered  []schema.Window // by the site's own holds
-	limits   []*state.Limit
+	limits   []*register.Limit
 	workload calendar // its bookings and offers, if it has limits
 	claims   []claim  // only if the stock is ranked
 	closed   calendar // likewise: what no divert can free
@@ -60,7 +61,7 @@ func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
 	s := &Stock{terms: terms, requests: make([][]need, len(requests)), pools: map[string]*pool{}, units: map[string]*unit{}, demands: map[string]*demand{}}
 	for i, u := range requests {
 		incident := view.Incident(u.Incident)
-		s.standings, s.ranked = append(s.standings, incident.Standing()), s.ranked || incident.Standing() < state.PriorityMax
+		s.standings, s.ranked = append(s.standings, incident.Standing()), s.ranked || incident.Standing() < register.PriorityMax
 		for _, n := range booking.NeedsOf(&u.Want) {
 			if n.Resource == "" && n.Else[0].Near == nil && incident != nil {
 				n.Else[0].Near = new(incident.At)
@@ -128,7 +129,7 @@ func (s *Stock) takeUnit(view state.Reader, r schema.Resource) {
 		}
 	}
 	if len(u.limits) > 0 {
-		reach := schema.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *state.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
+		reach := schema.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *register.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
 		u.workload = calendar(schema.WorkloadOf(view.Booked(nil, r.ID, reach, "", nil), reach))
 	}
 	for _, w := range view.ServiceWindows(r.ID) {

@@ -1,35 +1,26 @@
 package state
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
+	"emberline/internal/state/register"
 )
 
 // This file has the arithmetic of duty limits. Package booking says whom they bind.
 
-// String names the limit and says what it is.
-func (l *Limit) String() string {
-	subject := "kind " + l.Kind
-	if l.Kind == "" {
-		subject = "tag " + l.Tag
-	}
-	return fmt.Sprintf("%s (%s hours in any %s for the %s)", l.ID, l.Most.Hours(), l.Per.Hours(), subject)
-}
-
 // LimitsOn implements Reader.
-func (v *view) LimitsOn(limits []*Limit, resource string) []*Limit {
+func (v *view) LimitsOn(limits []*register.Limit, resource string) []*register.Limit {
 	n, ok := v.fleet.Find(resource)
 	if !ok {
 		return limits
 	}
 	v.reads.service(n)
 	m := v.fleet.Member(n)
-	for _, l := range v.register.limits {
-		if l.Kind != "" && l.selects == m.KindKey || l.Kind == "" && slices.Contains(v.names.tagLists.Keys(m.TagList), l.selects) {
+	for _, l := range v.register.Limits() {
+		if l.Binds(m.KindKey, v.names.tagLists.Keys(m.TagList)) {
 			limits = append(limits, l)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
+	"emberline/internal/state/register"
 )
 
 // Readers take what was done under an id for final once that id has a commit. But the result that brings the commit may be
@@ -92,7 +93,7 @@ func (c *change) subject() uint32 {
 		case schema.PutHold:
 			return sum(schema.PutHold, e.Hold.ID)
 		case schema.SwitchHold, schema.PutLimit, schema.PutIncident:
-			return sum(e.Kind, entryKey(e))
+			return sum(e.Kind, register.KeyOf(e))
 		case schema.AddRevocation:
 			return sumOf(schema.Revoked{Revocation: e.Revocation, By: c.By, Note: e.Note})
 		}

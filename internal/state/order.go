@@ -9,6 +9,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/register"
 )
 
 // One author's edits of a row can commit in another order than they were made in. So each row remembers
@@ -33,7 +34,7 @@ func (c *change) orderTarget() (schema.Target, bool) {
 	case schema.PutHold:
 		return schema.Target{Table: schema.HoldTable, ID: e.Hold.ID}, true
 	case schema.PutIncident:
-		return schema.Target{Table: schema.IncidentTable, ID: entryKey(e)}, true
+		return schema.Target{Table: schema.IncidentTable, ID: register.KeyOf(e)}, true
 	case schema.PutLimit:
 		return schema.Target{Table: schema.LimitTable, ID: e.Of}, true
 	}

@@ -1,132 +1,26 @@
 package state
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
-	"emberline/internal/fold"
 	"emberline/internal/schema"
-	"emberline/internal/schema/geo"
+	"emberline/internal/state/fleet"
 	"emberline/internal/state/ledger"
-	"emberline/internal/state/names"
+	"emberline/internal/state/register"
 	"emberline/internal/state/tape"
 )
 
-// The register has what an agency says of its own work: its incidents and its duty limits. These rows are few and seldom
-// change, so a change copies a whole list, and counts as a change to everything in a Footprint. No read of them is noted.
-
-// Limits on the register.
-const (
-	IncidentsMax = 4096
-	LimitsMax    = 64
-	PriorityMax  = 5
-)
-
-// An Incident is a fire that has been registered. A booking is for it if its label has the same IncidentKey.
-type Incident struct {
-	Name     string
-	At       geo.Point
-	Priority uint8 // 1 is the highest, and 0 is none
-	Entered
-}
-
-// A Limit is the most time for which a unit may be booked in any window of some length. It is for a kind or for a tag.
-type Limit struct {
-	ID        string
-	Kind, Tag string
-	Most, Per schema.Minute
-	Entered
-
-	selects string // the fold.Key of the kind or the tag
-}
-
-// Entered is what the state adds to a row of the register.
-type Entered struct {
-	Tentative    bool
-	key, version string // the latter is the id of its write, in an overlay
-	sum          uint64
-}
-
-// Key returns the IncidentKey of an incident, or the id of a limit.
-func (e *Entered) Key() string { return e.key }
-
-func (e *Entered) entered() *Entered { return e }
-
-type registerRow interface {
-	comparable
-	entered() *Entered
-}
-
-// A register's lists are in the order of their keys, and are never changed in place.
-type register struct {
-	incidents []*Incident
-	limits    []*Limit
-}
-
-// Row returns all of the incident but its name.
-func (i *Incident) Row() string { return string(append(schema.AppendPoint(nil, i.At), i.Priority)) }
-
-// ReadIncident is the inverse of Incident.Row. It returns nil for anything else.
-func ReadIncident(name, row string) *Incident {
-	in := schema.ReadRow(row)
-	if i := (Incident{Name: name, At: in.Point(), Priority: in.Byte()}); in.Done() {
-		return &i
-	}
-	return nil
-}
-
-// Row returns all of the limit but its id.
-func (l *Limit) Row() string {
-	return string(binary.AppendUvarint(binary.AppendUvarint(schema.AppendText(schema.AppendText(nil, l.Kind), l.Tag), uint64(l.Most)), uint64(l.Per)))
-}
-
-// ReadLimit is the inverse of Limit.Row. It returns nil for anything else.
-func ReadLimit(id, row string) *Limit {
-	in := schema.ReadRow(row)
-	if l := (Limit{ID: id, Kind: in.Text(), Tag: in.Text(), Most: schema.Minute(in.Uint32()), Per: schema.Minute(in.Uint32())}); in.Done() {
-		return &l
-	}
-	return nil
-}
-
-// Standing orders priorities: a lower number comes first, and no priority comes last. The incident may be nil.
-func (i *Incident) Standing() uint8 {
-	if i == nil || i.Priority == 0 {
-		return PriorityMax
-	}
-	return min(i.Priority, PriorityMax) - 1
-}
-
-func findEntry[T registerRow](list []T, key string) (at int, row T) {
-	at, found := slices.BinarySearchFunc(list, key, func(row T, key string) int { return strings.Compare(row.entered().key, key) })
-	if found {
-		row = list[at]
-	}
-	return at, row
-}
-
-// IncidentKey returns what two labels have in common if they name one incident.
-func IncidentKey(name string) string { return names.LabelKey(name) }
+// The register's rows are few and seldom change, so a change counts as one to everything in a Footprint, and no read of them is noted.
 
 // Incident implements Reader.
-func (v *view) Incident(name string) *Incident {
-	if len(v.register.incidents) == 0 {
-		return nil
-	}
-	_, i := findEntry(v.register.incidents, IncidentKey(name))
-	return i
-}
+func (v *view) Incident(name string) *register.Incident { return v.register.Incident(name) }
 
 // Incidents implements Reader.
-func (v *view) Incidents() []*Incident { return v.register.incidents }
+func (v *view) Incidents() []*register.Incident { return v.register.Incidents() }
 
 // Limits implements Reader.
-func (v *view) Limits() []*Limit { return v.register.limits }
+func (v *view) Limits() []*register.Limit { return v.register.Limits() }
 
 var errEntry = errors.New("state: malformed incident, limit or attributes")
 
@@ -135,9 +29,9 @@ func (v *view) checkEntry(e *schema.Effect) error {
 	sound := e.Note == ""
 	switch e.Kind {
 	case schema.PutIncident:
-		sound = sound || ReadIncident(e.Of, e.Note) != nil
+		sound = sound || register.ReadIncident(e.Of, e.Note) != nil
 	case schema.PutLimit:
-		sound = sound || ReadLimit(e.Of, e.Note) != nil
+		sound = sound || register.ReadLimit(e.Of, e.Note) != nil
 	case schema.PutAttributes:
 		_, known := v.fleet.Find(e.Of)
 		sound = known && schema.Attributes(e.Note).IsSound()
@@ -150,63 +44,34 @@ func (v *view) checkEntry(e *schema.Effect) error {
 
 // putEntry carries out one of them, for the write with an id.
 func (v *view) putEntry(e *schema.Effect, id string) {
-	name, row := strings.Clone(e.Of), strings.Clone(e.Note)
-	entered := Entered{key: entryKey(e), sum: entrySum(e.Kind, name, row)}
-	if _, overlaid := v.rows.(*Overlay); overlaid { // even ahead of the log, since a missing commit may have removed it
-		entered.Tentative, entered.version = true, strings.Clone(id)
+	var by string
+	if _, overlaid := v.rows.(*Overlay); overlaid { // it is tentative even ahead of the log, since a missing commit may have removed it
+		by = strings.Clone(id)
 	}
-	switch e.Kind {
-	case schema.PutIncident:
-		enter(v, &v.register.incidents, entered, ReadIncident(name, row))
-	case schema.PutLimit:
-		l := ReadLimit(name, row)
-		if l != nil {
-			l.selects = fold.Key(cmp.Or(l.Kind, l.Tag))
-		}
-		enter(v, &v.register.limits, entered, l)
-	case schema.PutAttributes:
-		v.putAttributes(name, schema.Attributes(row), entered)
+	if e.Kind == schema.PutAttributes {
+		v.putAttributes(e.Of, schema.Attributes(strings.Clone(e.Note)), by)
+		return
 	}
+	was := v.register
+	v.sum += v.register.Put(e, by)
+	v.rows.onUndo(func() { v.register = was })
 }
 
-func entryKey(e *schema.Effect) string {
-	if e.Kind == schema.PutIncident {
-		return strings.Clone(IncidentKey(e.Of))
+func (v *view) putAttributes(resource string, a schema.Attributes, by string) {
+	m := *v.fleet.Member(v.fleet.Number(resource))
+	v.sum += register.SumOf(schema.PutAttributes, m.ID, string(a)) - register.SumOf(schema.PutAttributes, m.ID, string(m.Attributes))
+	if m.Attributes = a; by != "" {
+		m.Described = &fleet.Description{By: by, Tentative: v.tentative}
 	}
-	return strings.Clone(e.Of)
-}
-
-// entrySum is a row's part of the state's sum.
-func entrySum(kind schema.EffectKind, name, row string) uint64 {
-	if row == "" {
-		return 0
-	}
-	return xxhash.Sum64(append(schema.AppendText([]byte{byte(kind)}, name), row...))
-}
-
-// enter replaces the row with a key, or removes it if the new one is nil.
-func enter[T registerRow](v *view, list *[]T, entered Entered, row T) {
-	var none T
-	was := *list
-	at, old := findEntry(was, entered.key)
-	rest := was[at:]
-	if old != none {
-		v.sum, rest = v.sum-old.entered().sum, rest[1:]
-	}
-	var added []T
-	if row != none {
-		*row.entered(), v.sum, added = entered, v.sum+entered.sum, []T{row}
-	}
-	*list = slices.Concat(was[:at], added, rest)
-	v.rows.onUndo(func() { *list = was })
+	v.rows.putMember(&m)
 }
 
 // entryIsOvertaken is Overlay.isOvertaken for the effects of this file.
 func (o *Overlay) entryIsOvertaken(c *change, e *schema.Effect, own ledger.Record) bool {
-	if _, i := findEntry(o.register.incidents, entryKey(e)); e.Kind == schema.PutIncident && i != nil {
-		return o.follows(i.version, c)
-	} else if _, l := findEntry(o.register.limits, e.Of); e.Kind == schema.PutLimit && l != nil {
-		return o.follows(l.version, c)
+	if i := o.register.Incident(e.Of); e.Kind == schema.PutIncident && i != nil {
+		return o.follows(i.Version, c)
+	} else if l := o.register.Limit(e.Of); e.Kind == schema.PutLimit && l != nil {
+		return o.follows(l.Version, c)
 	} else if n, ok := o.fleet.Find(e.Of); e.Kind == schema.PutAttributes && ok {
 		return o.fleet.Member(n).Described != nil && o.follows(o.fleet.Member(n).Described.By, c)
 	}
@@ -218,10 +83,10 @@ func (t *Tables) entryRows() (rows []string) {
 	add := func(kind schema.EffectKind, name, row string) {
 		rows = append(rows, string(schema.AppendText([]byte{byte(kind)}, name))+row)
 	}
-	for _, i := range t.register.incidents {
+	for _, i := range t.register.Incidents() {
 		add(schema.PutIncident, i.Name, i.Row())
 	}
-	for _, l := range t.register.limits {
+	for _, l := range t.register.Limits() {
 		add(schema.PutLimit, l.ID, l.Row())
 	}
 	for _, m := range t.fleet.Members() {
@@ -251,4 +116,10 @@ func transferEntries(t *tape.Tape, s *Tables) {
 			t.Fail()
 		}
 	})
+}
+
+// describes reports whether an effect gives sound attributes to the resource that another has put. It then can't fail, and
+// needs no trial, which would copy the fleet for each unit of an import.
+func describes(e *schema.Effect, put *schema.Effect) bool {
+	return e.Kind == schema.PutAttributes && put.Kind == schema.PutResource && put.Resource.ID == e.Of && schema.Attributes(e.Note).IsSound()
 }

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
+	"emberline/internal/state/register"
 )
 
 // An Unfilled is a request that no active booking fills. If several owners need a unit under one number,
@@ -88,22 +89,22 @@ const priorityShift = 40
 // byPriority yields the candidates after a cursor in the order of the list: the urgent ones and then the others, each by the
 // priority of their incidents. The index knows no priorities, since those change. So this goes through it once for each that is in use.
 func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]] {
-	var used [PriorityMax + 1]bool // by Incident.Standing
-	for _, i := range s.register.incidents {
+	var used [register.PriorityMax + 1]bool // by Incident.Standing
+	for _, i := range s.register.Incidents() {
 		used[i.Standing()] = true
 	}
-	began := new(Incident{Priority: uint8(after.Rank >> priorityShift)}).Standing()
+	began := new(register.Incident{Priority: uint8(after.Rank >> priorityShift)}).Standing()
 	if after == (Cursor{}) {
 		began = 0
 	}
 	after.Rank %= 1 << priorityShift
-	if used[PriorityMax] = true; !slices.Contains(used[:PriorityMax], true) && began%PriorityMax == 0 {
+	if used[register.PriorityMax] = true; !slices.Contains(used[:register.PriorityMax], true) && began%register.PriorityMax == 0 {
 		return s.inOrder(after)
 	}
 	standings := map[names.Owner]uint8{}
 	return func(yield func(ranked[*wantSummary]) bool) {
 		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
-			for standing := began; standing <= PriorityMax; standing, after = standing+1, (Cursor{}) {
+			for standing := began; standing <= register.PriorityMax; standing, after = standing+1, (Cursor{}) {
 				if !used[standing] {
 					continue
 				}
@@ -116,7 +117,7 @@ func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]]
 						has = s.view.Incident(s.names.owners.Labels(w.item.owner).Incident).Standing()
 						standings[w.item.owner] = has
 					}
-					if w.Rank |= uint64(standing+1) % (PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
+					if w.Rank |= uint64(standing+1) % (register.PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
 						return
 					}
 				}

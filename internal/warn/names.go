@@ -5,20 +5,20 @@ import (
 	"slices"
 	"strings"
 
-	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // namesMax is the most names that a warning suggests.
 const namesMax = 3
 
 // nearestNames returns the incidents whose names are a few slips away from a label, or have it as a part, the nearest first.
-func nearestNames(incidents []*state.Incident, label string) (names []string) {
+func nearestNames(incidents []*register.Incident, label string) (names []string) {
 	type match struct {
 		name  string
 		slips int
 	}
 	var matches []match
-	typed := state.IncidentKey(label)
+	typed := register.IncidentKey(label)
 	most := min(1+len(typed)/4, 3)
 	for _, i := range incidents {
 		if key := i.Key(); len(typed) > 2 && strings.Contains(key, typed) || len(key) > 2 && strings.Contains(typed, key) {

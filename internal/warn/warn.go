@@ -16,6 +16,7 @@ import (
 	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A Kind is what a warning is about.
@@ -110,7 +111,7 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (w
 		speed = speedDefaultKMH
 	}
 	var last state.Claim
-	var from *state.Incident
+	var from *register.Incident
 	for _, c := range view.Claims(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
 		view.Spend(workPerClaim)
 		row, _ := view.Row(c.Booking)

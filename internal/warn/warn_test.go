@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // An office commits an administrator's writes, whose ids are w:1, w:2 and so on.
@@ -37,7 +38,7 @@ func (o *office) do(r booking.Request) (id string) {
 }
 
 func (o *office) register(name string, lat float64) {
-	o.do(booking.Request{Op: booking.PutIncident, Registration: &state.Incident{Name: name, At: geo.PointAt(lat, -121)}})
+	o.do(booking.Request{Op: booking.PutIncident, Registration: &register.Incident{Name: name, At: geo.PointAt(lat, -121)}})
 }
 
 func (o *office) book(incident string, start, end schema.Minute) string {
@@ -75,7 +76,7 @@ func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 
 func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
 	o := newOffice(t)
-	o.do(booking.Request{Op: booking.PutLimit, Limit: &state.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
+	o.do(booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "shift", Kind: "tender", Most: 100, Per: 300}})
 	o.book("", 1000, 1060)
 	second := o.book("", 1100, 1170)
 	within := o.book("", 2000, 2100)

@@ -9,7 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/state/register"
 	"emberline/internal/wire"
 )
 
@@ -60,7 +60,7 @@ func TestNoFieldOfARequestIsDropped(t *testing.T) {
 	for op := range booking.Op(kindsTried) {
 		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []schema.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
 			r := booking.Request{
-				Op: op, Booking: "a:1", Hold: &schema.HoldTerms{ID: "ridge"}, Registration: new(state.Incident), Limit: new(state.Limit), Copy: booking.Copy{Shown: shown},
+				Op: op, Booking: "a:1", Hold: &schema.HoldTerms{ID: "ridge"}, Registration: new(register.Incident), Limit: new(register.Limit), Copy: booking.Copy{Shown: shown},
 				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
 			}
 			try := func(name string, r booking.Request) {
