@@ -10,6 +10,7 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/forgotten"
 	"emberline/internal/state/spill"
 )
 
@@ -382,7 +383,7 @@ func TestARevocationDoesNotMakeAForgottenWriteARejectedOne(t *testing.T) {
 	}
 	s.write(s, "root:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Name: ana.Name, Before: 1 << 31}})
 	view := s.forgetful(9000).Overlay()
-	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{state.Maybe, schema.CauseTokenRevoked})
+	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{forgotten.Maybe, schema.CauseTokenRevoked})
 	equal(t, "taken for a retry", MayRepeatArchived(view, "uuid-7", s.tentatively(view, "uuid-7", book(7)).Cause), true)
 }
 
@@ -399,7 +400,7 @@ func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	s.write(s, "diverting", divert)
 	s.see(changesFrom(s.Tables, open.Start)[0].Mark)
 	view := s.forgetful(60_000).Overlay()
-	equal(t, "the sketch", view.Forgot("diverting"), state.Maybe)
+	equal(t, "the sketch", view.Forgot("diverting"), forgotten.Maybe)
 
 	amend := during(open, asking("diverting", "B", "pending"))
 	amend.By = dispatcher

@@ -13,6 +13,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/forgotten"
 	"emberline/internal/state/spill"
 )
 
@@ -76,7 +77,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 	}
 	for _, id := range []string{"w:2", "w:7"} {
 		_, known := got.Lookup(id)
-		expect.Equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
+		expect.Equal(t, id, []any{known, got.Forgot(id)}, []any{false, forgotten.Likely})
 	}
 	expect.Equal(t, "changes", openChanges(got), openChanges(whole))
 	expect.Equal(t, "how many", len(openChanges(got)), 2)
@@ -84,7 +85,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), schema.CauseTokenRevoked, whole.Passed(1)})
 	superseded, _ := got.Superseded(theTender, "ana", "other", []schema.Line{{ID: 7, Epoch: 1}})
 	expect.Equal(t, "a write is superseded", superseded != 0, true)
-	expect.Equal(t, "a new id", got.Forgot("w:13"), No)
+	expect.Equal(t, "a new id", got.Forgot("w:13"), forgotten.No)
 }
 
 func TestEveryVoterMakesTheSameBase(t *testing.T) {
@@ -133,7 +134,7 @@ func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
 }
 
 func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
-	s := sketchOf(1, func(yield func(string, bool) bool) {
+	s := forgotten.New(1, func(yield func(string, bool) bool) {
 		for i := range 500_000 {
 			yield(fmt.Sprint("loose-", i), i != 8)
 		}
@@ -142,10 +143,10 @@ func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
 		}
 		yield("client-7:999999999", false) // another crew's
 	})
-	expect.Equal(t, "old", []Likelihood{s.has("loose-7"), s.has("loose-8"), s.has("client-7:3")}, []Likelihood{Maybe, Likely, Likely})
+	expect.Equal(t, "old", []forgotten.Likelihood{s.Has("loose-7"), s.Has("loose-8"), s.Has("client-7:3")}, []forgotten.Likelihood{forgotten.Maybe, forgotten.Likely, forgotten.Likely})
 	expect.Equal(t, "runs", len(s.runs), 5002)
 	for i := range 10_000 {
-		if s.has(fmt.Sprint("new-", i)) == Likely || s.has(fmt.Sprint("new-", i, ":1")) != No || s.has(fmt.Sprint("client-", i%5000, ":10")) != No {
+		if s.Has(fmt.Sprint("new-", i)) == forgotten.Likely || s.Has(fmt.Sprint("new-", i, ":1")) != forgotten.No || s.Has(fmt.Sprint("client-", i%5000, ":10")) != forgotten.No {
 			t.Fatal("mistaken about", i)
 		}
 	}

@@ -39,7 +39,7 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 	}
 	budget := v.names.ids.Count() / claimCost
 	if len(s.selection) > 0 {
-		budget = s.selection[0].bookings.count / claimCost
+		budget = s.selection[0].bookings.Len() / claimCost
 	}
 	if !s.byCalendars(budget) {
 		if s.list = newShortlist(after, limit, v.names.ids.ID); len(s.selection) > 0 {
@@ -64,7 +64,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 		budget -= s.fleet.Len()
 	}
 	if !s.Steady {
-		rest.Start = schema.Minute(min(max(uint64(rest.Start), s.list.after.Rank), uint64(rest.End)))
+		rest.Start = schema.Minute(min(max(uint64(rest.Start), s.list.From()), uint64(rest.End)))
 	} else if s.resources == nil && (s.Start == 0 || s.End == schema.MinuteMax) {
 		return false // it would have to read most of every calendar
 	}
@@ -79,7 +79,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 					budget--
 				}
 			}
-			if len(claims) < batch || !s.Steady && uint64(claims[batch-1].End) > s.list.bound {
+			if len(claims) < batch || !s.Steady && uint64(claims[batch-1].End) > s.list.Bound() {
 				break
 			}
 			w.Start = claims[batch-1].End
@@ -150,7 +150,7 @@ func (s *bookingSearch) orders() (from, to uint32) {
 		return anyOrder()
 	}
 	commit := func(rank uint64) uint32 { return uint32(min(max(rank, steadyFinal)-steadyFinal, math.MaxUint32)) }
-	return commit(s.list.after.Rank), commit(s.list.bound)
+	return commit(s.list.From()), commit(s.list.Bound())
 }
 
 // slotsOf returns the slots of k in scratch space.

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
+	"emberline/internal/state/forgotten"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
@@ -161,7 +162,7 @@ func (v *view) cannotDescribe(c finding) bool {
 		lacks = c.tentative && v.names.owners.Name(r.Owner) != v.names.owners.Name(c.owner) &&
 			r.Is(ledger.Known) && !r.Is(ledger.Tentative) && uint64(r.Order) <= v.Base() && fleet.EndOf(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
-	return lacks && v.Forgot(v.names.ids.ID(c.key)) != No
+	return lacks && v.Forgot(v.names.ids.ID(c.key)) != forgotten.No
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
@@ -177,7 +178,7 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
 func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r ledger.Record, span schema.Window, slots []fleet.Slot)) {
-	if len(owners) > 0 && owners[0].bookings.count <= claimCost*v.fleet.Len() {
+	if len(owners) > 0 && owners[0].bookings.Len() <= claimCost*v.fleet.Len() {
 		for k, r := range v.holdersIn(owners) {
 			if !r.Is(ledger.Several) && !v.fleet.Member(r.FirstSlot().Resource).DownDuring(schema.Window{Start: r.Start, End: schema.MinuteMax}) {
 				continue

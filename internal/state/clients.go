@@ -82,7 +82,7 @@ func turnedAwayAs(r *schema.Result) string {
 }
 
 // turnedAway has the commit of a name's first such write under an id, by a hash of both, so that its author can read it.
-// A base keeps it, since no sketch has an id that was left free.
+// A base keeps it, since an id that was left free is not among the forgotten ones.
 type turnedAway map[uint64]uint32
 
 func authoredID(id, by string) uint64 { return xxhash.Sum64String(id + " " + by) }

@@ -60,7 +60,7 @@ func (x *labelIndex) groups() int {
 // find returns an empty group for a label that nothing has.
 func (x *labelIndex) find(label string) *group { return cmp.Or(x.byKey[label], &group{number: -1}) }
 
-// sparseKeys is a set that is small if its keys are those of a few clients.
+// A sparseKeys is a set of keys, which is small if they are those of a few clients. The zero value is empty.
 type sparseKeys struct {
 	pages []keyPage // in order
 	count int
@@ -68,6 +68,10 @@ type sparseKeys struct {
 
 type keyPage struct{ number, keys uint32 }
 
+// Len counts the keys.
+func (s *sparseKeys) Len() int { return s.count }
+
+// add adds a key.
 func (s *sparseKeys) add(k ids.Key) {
 	number, bit := uint32(k/ids.PageSize), uint32(1)<<(k%ids.PageSize)
 	i := len(s.pages) - 1
@@ -82,18 +86,20 @@ func (s *sparseKeys) add(k ids.Key) {
 	}
 }
 
-// clone is for a list that makes way for writes, which add to the set.
+// clone returns an independent copy.
 func (s *sparseKeys) clone() *sparseKeys { return &sparseKeys{slices.Clone(s.pages), s.count} }
 
 func (s *sparseKeys) find(number uint32) (int, bool) {
 	return slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) })
 }
 
+// has reports whether the set has a key.
 func (s *sparseKeys) has(k ids.Key) bool {
 	i, found := s.find(uint32(k / ids.PageSize))
 	return found && s.pages[i].keys>>(k%ids.PageSize)&1 != 0
 }
 
+// all yields the keys in order.
 func (s *sparseKeys) all(yield func(ids.Key) bool) {
 	for _, p := range s.pages {
 		for keys := p.keys; keys != 0; keys &= keys - 1 {
@@ -258,7 +264,7 @@ func (v *view) selection(want schema.Labels) (s selection) {
 			s = append(s, selected{x, x.find(label)})
 		}
 	}
-	slices.SortStableFunc(s, func(a, b selected) int { return cmp.Compare(a.bookings.count, b.bookings.count) })
+	slices.SortStableFunc(s, func(a, b selected) int { return cmp.Compare(a.bookings.Len(), b.bookings.Len()) })
 	return s
 }
 

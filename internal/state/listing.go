@@ -41,17 +41,27 @@ type shortlist[T any] struct {
 	room  int    // how many items may gather before the next trim
 }
 
+// A ranked is an item with its place.
 type ranked[T any] struct {
 	Cursor
 	item T
 }
 
+// newShortlist takes the size of a page, and a function that orders the items of one rank.
 func newShortlist[T any](after Cursor, limit int, tie func(T) string) *shortlist[T] {
 	return &shortlist[T]{after: after, limit: limit + 1, tie: tie, bound: math.MaxUint64, room: 2 * (limit + 1)}
 }
 
+// From returns the lowest rank that may be on the page.
+func (s *shortlist[T]) From() uint64 { return s.after.Rank }
+
+// Bound returns the highest. It falls as items are added.
+func (s *shortlist[T]) Bound() uint64 { return s.bound }
+
+// wants reports whether an item of a rank may be on the page.
 func (s *shortlist[T]) wants(rank uint64) bool { return s.after.Rank <= rank && rank <= s.bound }
 
+// add offers an item.
 func (s *shortlist[T]) add(rank uint64, item T) {
 	if !s.wants(rank) || rank == s.after.Rank && s.tie(item) <= s.after.Tie {
 		return

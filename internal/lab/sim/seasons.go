@@ -15,6 +15,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/forgotten"
 	"emberline/internal/state/spill"
 	"emberline/internal/wire"
 )
@@ -220,7 +221,7 @@ func (p *process) checkAgainstWholeLog() {
 // namesForgotten reports whether a write names a booking, a request or a version that the replica can't tell from one that it has forgotten.
 func (p *process) namesForgotten(s booking.Step) bool {
 	base := p.log().View().Committed()
-	return s.Number != "" && base.Forgot(s.Number) != state.No || s.Booking != "" && (base.Forgot(s.Booking) != state.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != state.No)
+	return s.Number != "" && base.Forgot(s.Number) != forgotten.No || s.Booking != "" && (base.Forgot(s.Booking) != forgotten.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != forgotten.No)
 }
 
 func causeOf(result string) schema.Cause {
@@ -252,7 +253,7 @@ func (p *process) hasOrForgot(view state.Reader, id string) bool {
 	if o, _ := view.(*state.Overlay); o != nil && o.IsUnshown(id) && p.world.ledger.lostSteps[id] {
 		return true // it has the receipt of the plan, and reads the step as pending
 	}
-	return ok || p.mayLack(id) && view.Forgot(id) != state.No
+	return ok || p.mayLack(id) && view.Forgot(id) != forgotten.No
 }
 
 // passFloor runs before the commits that a replica has just applied are checked.
