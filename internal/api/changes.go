@@ -17,6 +17,7 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/trust"
 )
 
@@ -67,10 +68,10 @@ func (c *call) changesFilter() state.Filter {
 	return f
 }
 
-func (q *query) cursor() state.Cursor {
+func (q *query) cursor() paging.Cursor {
 	given := q.text(cursorParam)
 	if given == "" {
-		return state.Cursor{}
+		return paging.Cursor{}
 	}
 	number, tie, found := strings.Cut(given, ".")
 	rank, err := strconv.ParseUint(number, 10, 64)
@@ -79,10 +80,10 @@ func (q *query) cursor() state.Cursor {
 	}
 	// A tie that can't be read starts at the first item of its rank.
 	decoded, _ := base64.RawURLEncoding.DecodeString(tie)
-	return state.Cursor{Rank: rank, Tie: string(decoded)}
+	return paging.Cursor{Rank: rank, Tie: string(decoded)}
 }
 
-func nextOf(c *state.Cursor) string {
+func nextOf(c *paging.Cursor) string {
 	if c == nil {
 		return ""
 	}

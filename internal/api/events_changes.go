@@ -5,6 +5,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 var (
@@ -37,7 +38,7 @@ func watchOf(c *call) (w listWatch) {
 
 func (w *listWatch) look(view state.Reader, now schema.Minute) {
 	if w.changes {
-		w.list = view.Changes(w.filter, now, state.Cursor{}, 0)
+		w.list = view.Changes(w.filter, now, paging.Cursor{}, 0)
 	}
 }
 

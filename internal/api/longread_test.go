@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 func TestWritesCommitInTheMiddleOfALongReadWhichDoesNotSeeThem(t *testing.T) {
@@ -33,7 +34,7 @@ func TestWritesCommitInTheMiddleOfALongReadWhichDoesNotSeeThem(t *testing.T) {
 					done = true
 				default:
 				}
-				page, _ := r.Bookings(all, state.Cursor{}, 10)
+				page, _ := r.Bookings(all, paging.Cursor{}, 10)
 				counts[len(page)] = true
 			}
 		})

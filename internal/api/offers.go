@@ -13,6 +13,7 @@ import (
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 	"emberline/internal/trust"
 )
@@ -68,7 +69,7 @@ func (a *offersCall) requests(view state.Reader) (found []state.Unfilled, more b
 		return a.request != "" && u.Booking != a.request && schema.NumberKey(u.Request) != schema.NumberKey(a.request) ||
 			a.incidentPart != "" && !strings.Contains(fold.Key(u.Incident), a.incidentPart)
 	}
-	next := new(state.Cursor)
+	next := new(paging.Cursor)
 	for next != nil && len(found) < offersMax {
 		var page []state.Unfilled
 		page, next = view.Unfilled(a.filter, a.terms.Now, *next, offersMax)

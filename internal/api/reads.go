@@ -20,6 +20,7 @@ import (
 	"emberline/internal/schema/geo"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/warn"
 )
 
@@ -96,13 +97,13 @@ func (rd *reader) getBooking(c *call) (any, error) {
 	var b state.Booking
 	var found, forgotten, ahead bool
 	err := rd.read(c, func(view state.Reader) {
-		forgotten = view.Forgot(id) != forgotten.No
+		forgotten = view.Forgot(id) != idfilter.No
 		if b, found = view.Booking(id); found {
 			answer = labelledOf(view, b, rd.now())
 			answer.Warnings = warningsOf(warn.OfBooking(view, id))
 			// A waiting write may have lost its id, so it can't give its note to a booking that is final.
 			noted, taken := view.Lookup(b.Noted)
-			ahead = !taken && view.Forgot(b.Noted) == forgotten.No || taken && noted.Commit == 0 && !b.Tentative
+			ahead = !taken && view.Forgot(b.Noted) == idfilter.No || taken && noted.Commit == 0 && !b.Tentative
 		}
 	})
 	switch {

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/trust"
 )
 
@@ -112,7 +113,7 @@ func (rd *reader) listChanged(c *call) (any, error) {
 		page.Bookings[i].Note = note
 	}
 	if feed.More {
-		page.Next = nextOf(&state.Cursor{Rank: *page.Commit})
+		page.Next = nextOf(&paging.Cursor{Rank: *page.Commit})
 	}
 	return page, err
 }

@@ -9,6 +9,7 @@ import (
 	"emberline/client"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // compareBookings returns the first difference between the replica's bookings and those that the rules have
@@ -25,7 +26,7 @@ func (c *checker) compareBookings(ctx context.Context, replica *client.Client) (
 	}
 	// The rest have been cancelled or moved since, or else are wrong.
 	all := state.Filter{Window: schema.Window{End: schema.MinuteMax}}
-	for after := new(state.Cursor); after != nil; {
+	for after := new(paging.Cursor); after != nil; {
 		var page []state.Booking
 		page, after = c.tables.Bookings(all, *after, pageSize)
 		for _, want := range page {

@@ -18,6 +18,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // A homecoming is a camp of two replicas with a backlog, and a primary that has committed all of it.
@@ -181,7 +182,7 @@ func (h *homecoming) portrait(view state.Reader) map[string]any {
 	for _, hold := range view.Holds() {
 		seen[hold.ID] = []any{hold.HoldTerms, hold.Version, hold.Tentative}
 	}
-	for _, c := range view.Changes(allTime, 0, state.Cursor{}, 99).Changes {
+	for _, c := range view.Changes(allTime, 0, paging.Cursor{}, 99).Changes {
 		seen[c.Booking+" "+c.Owner] = []any{c.Kind, c.Was, c.Now}
 	}
 	return seen

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // showReceipt has the primary commit a camp's write, and the camp's long tail take the receipt without a rebase.
@@ -135,7 +136,7 @@ func TestAReceiptHidesNoChange(t *testing.T) {
 	camp.commit(t, mustPropose(t, primary))
 	showReceipt(t, primary, camp, first)
 	camp.finishReplay()
-	got := camp.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	got := camp.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, paging.Cursor{}, 10).Changes
 	if len(got) != 1 || got[0].Kind != schema.Cancelled {
 		t.Errorf("the changes are %+v", got)
 	}

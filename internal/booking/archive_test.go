@@ -10,7 +10,8 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -248,7 +249,7 @@ func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 		equal(t, "change", c, w)
 	}
 	equal(t, "some are recalled, and some not", 0 < unrecalled && unrecalled < len(want), true)
-	equal(t, "counted", throughCheckpoint(t, laptop).Changes(crew, 0, state.Cursor{}, 0).Counts[schema.Archived], unrecalled)
+	equal(t, "counted", throughCheckpoint(t, laptop).Changes(crew, 0, paging.Cursor{}, 0).Counts[schema.Archived], unrecalled)
 }
 
 // asArchived takes from a voter's change all that rests on its booking, which was never amended.
@@ -312,7 +313,7 @@ func TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived(t *testing.T)
 	}
 	for _, w := range []schema.Window{nextWeek, {Start: 1000, End: 1001}} {
 		f := state.Filter{Labels: schema.Labels{Crew: "E41"}, Window: w}
-		got := camp.Changes(f, 0, state.Cursor{}, 10)
+		got := camp.Changes(f, 0, paging.Cursor{}, 10)
 		equal(t, "changes", listOf(camp, f, 0), []listed{asArchived(listOf(voter, f, 0)[0])})
 		equal(t, "counts", got.Counts, [schema.ChangeKinds]int{schema.Archived: 1})
 	}
@@ -383,7 +384,7 @@ func TestARevocationDoesNotMakeAForgottenWriteARejectedOne(t *testing.T) {
 	}
 	s.write(s, "root:1", Request{Op: Revoke, By: schema.Author{Name: "root", Rights: schema.Admin}, Revocation: schema.Revocation{Name: ana.Name, Before: 1 << 31}})
 	view := s.forgetful(9000).Overlay()
-	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{forgotten.Maybe, schema.CauseTokenRevoked})
+	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{idfilter.Maybe, schema.CauseTokenRevoked})
 	equal(t, "taken for a retry", MayRepeatArchived(view, "uuid-7", s.tentatively(view, "uuid-7", book(7)).Cause), true)
 }
 
@@ -400,7 +401,7 @@ func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	s.write(s, "diverting", divert)
 	s.see(changesFrom(s.Tables, open.Start)[0].Mark)
 	view := s.forgetful(60_000).Overlay()
-	equal(t, "the sketch", view.Forgot("diverting"), forgotten.Maybe)
+	equal(t, "the sketch", view.Forgot("diverting"), idfilter.Maybe)
 
 	amend := during(open, asking("diverting", "B", "pending"))
 	amend.By = dispatcher
@@ -519,7 +520,7 @@ func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
 	for view, want := range map[*state.Overlay]schema.ChangeKind{camp: schema.Archived, voter: schema.Lost} {
 		s.tentatively(view, "a:2", Request{Op: Cancel, By: ana, Booking: "a:1"})
 		s.tentatively(view, "a:3", during(nextWeek, asking("a:2", "B", "pending")))
-		equal(t, "changes", view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
+		equal(t, "changes", view.Changes(state.Filter{Window: nextWeek}, 0, paging.Cursor{}, 0).Counts[want], 1)
 	}
 }
 
@@ -589,7 +590,7 @@ func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
 	w = s.accept("a:1", second)
 	for name, view := range map[string]*state.Overlay{"a voter": s.Overlay(), "the camp": laptop.Overlay()} {
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
-		list := view.Changes(state.Filter{Labels: schema.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
+		list := view.Changes(state.Filter{Labels: schema.Labels{Crew: second.Crew}, Window: nextWeek}, 0, paging.Cursor{}, 10)
 		equal(t, "that crew's changes at "+name, len(list.Changes), 1)
 	}
 }
@@ -624,7 +625,7 @@ func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 		v, book := sagaView{telling: s, view: view}, during(nextWeek, asking("", "A", "A"))
 		v.push(sagaWrite{Write: s.accept("a:1", book)})
 		v.push(sagaWrite{Write: s.accept("a:2", asking("a:1", "B", "B"))})
-		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
+		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, paging.Cursor{}, 0).Counts[want], 1)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // BenchmarkLists times a page of 1,000 among 2 million bookings, of which a dispatcher has moved one
@@ -47,14 +48,14 @@ func BenchmarkLists(b *testing.B) {
 	} {
 		b.Run("bookings/"+c.name, func(b *testing.B) {
 			for b.Loop() {
-				p.Bookings(c.Filter, state.Cursor{}, page)
+				p.Bookings(c.Filter, paging.Cursor{}, page)
 			}
 		})
 		for name, limit := range map[string]int{"changes/": page, "counts/": 0} {
 			b.Run(name+c.name, func(b *testing.B) {
 				var list state.ChangeList
 				for b.Loop() {
-					list = p.Changes(c.Filter, midseason, state.Cursor{}, limit)
+					list = p.Changes(c.Filter, midseason, paging.Cursor{}, limit)
 				}
 				b.ReportMetric(float64(list.Counts[schema.Amended]), "amended")
 				b.ReportMetric(float64(list.Counts[schema.OutOfService]), "stranded")
@@ -99,7 +100,7 @@ func BenchmarkGrowingRecord(b *testing.B) {
 			for name, f := range map[string]schema.Labels{"unfilled": {}, "unfilled of an incident": {Incident: "fire 10"}, "unfilled of nobody": {Owner: "nobody"}} {
 				b.Run(name, func(b *testing.B) {
 					for b.Loop() {
-						p.Unfilled(state.UnfilledFilter{Labels: f}, 1, state.Cursor{}, 1000)
+						p.Unfilled(state.UnfilledFilter{Labels: f}, 1, paging.Cursor{}, 1000)
 					}
 				})
 			}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 )
 
@@ -114,7 +115,7 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			east.returns("booked A1000-1060+B1000-1060")
 			west.returns("booked C1100-1160", "rejected over_limit")
 			f.tells(ana, "a:1 moved A1100-1160>C1100-1160 over_limit", "a:2 lost B1100-1160> over_limit")
-			page, _ := f.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
+			page, _ := f.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
 			equal(f.T, "the request", page[0].Cause, schema.CauseOverLimit)
 		},
 		"a booking that has been begun stands whole": func(f *fire) {

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // commitNext commits the desk's first waiting write, and returns its receipt.
@@ -306,7 +307,7 @@ func TestAReceiptFromAfterAMissingMoveListsNoRequestTwice(t *testing.T) {
 	camp.takes(far.commitNext())
 	f.do("d:1", wants("B60-120").from(dispatcher).numbered("a:1").in("Pine").with(func(r *Request) { r.For = ana.Name }), "booked B60-120")
 	equal(t, "the amend is shown", camp.takes(far.commitNext()), true)
-	list, _ := camp.view.Unfilled(state.UnfilledFilter{}, 0, state.Cursor{}, 9)
+	list, _ := camp.view.Unfilled(state.UnfilledFilter{}, 0, paging.Cursor{}, 9)
 	if len(list) != 1 || list[0].Incident != "Pine" {
 		t.Errorf("the view lists %+v", list)
 	}

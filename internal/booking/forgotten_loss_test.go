@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 func TestACampLetsAnAmendOutliveALostBookOfAnArchivedSeason(t *testing.T) {
@@ -44,7 +45,7 @@ func TestACampCannotDescribeTheChangeOfAFormerOwner(t *testing.T) {
 	for want, view := range map[schema.ChangeKind]*state.Overlay{schema.Lost: f.Overlay(), schema.Archived: camp.Overlay()} {
 		result, _ := f.rules.Decide(view, w)
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-		equal(t, "the crew's changes of the kind "+want.String(), view.Changes(ofCrew, 0, state.Cursor{}, 0).Counts[want], 1)
+		equal(t, "the crew's changes of the kind "+want.String(), view.Changes(ofCrew, 0, paging.Cursor{}, 0).Counts[want], 1)
 	}
 }
 

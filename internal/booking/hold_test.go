@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // An absence is a camp that has a hold on A and B from minute 0 to 1000, and no link to the primary.
@@ -293,7 +294,7 @@ func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
 		e := entry{covered, a.rules.Repeat(a.Tables, covered, true, func() string { return first })}
 		e.applyTo(t, a.Tables, a.commits)
 		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
-		changes := a.Changes(state.Filter{Window: schema.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes
+		changes := a.Changes(state.Filter{Window: schema.Window{End: 1000}}, 0, paging.Cursor{}, 10).Changes
 		if len(changes) != 1 || changes[0].Kind != schema.Lost || changes[0].Cause != schema.CauseRetried {
 			t.Errorf("after a copy that was shown %+v, the changes are %+v", shown, changes)
 		}

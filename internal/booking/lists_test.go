@@ -11,6 +11,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -90,7 +91,7 @@ func TestAListHasTheBookingsThatItsFilterSelects(t *testing.T) {
 				want = append(want, b)
 			}
 		}
-		for after, limit := new(state.Cursor), 1+c.IntN(8); after != nil; {
+		for after, limit := new(paging.Cursor), 1+c.IntN(8); after != nil; {
 			var page []state.Booking
 			page, after = view.Bookings(f, *after, limit)
 			got = append(got, page...)
@@ -117,13 +118,13 @@ func TestTheChangesOfSomeLabelsAreAPartOfAll(t *testing.T) {
 		}
 		f := c.filter()
 		var want []state.Change
-		for _, change := range view.Changes(state.Filter{Window: f.Window}, 0, state.Cursor{}, 1000).Changes {
+		for _, change := range view.Changes(state.Filter{Window: f.Window}, 0, paging.Cursor{}, 1000).Changes {
 			if selects(f.Labels, change.Labels) {
 				want = append(want, change)
 				kinds[change.Kind]++
 			}
 		}
-		equal(t, fmt.Sprintf("seed %d, %+v", seed, f), view.Changes(f, 0, state.Cursor{}, 1000).Changes, want)
+		equal(t, fmt.Sprintf("seed %d, %+v", seed, f), view.Changes(f, 0, paging.Cursor{}, 1000).Changes, want)
 	})
 	equal(t, fmt.Sprint("both sorts are among ", kinds), kinds[schema.OutOfService] > 0 && kinds[schema.Cancelled] > 0, true)
 }
@@ -140,8 +141,8 @@ func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
 		activity = view.Activity(listedOwners, activity)
 		for i, name := range listedOwners[:3] {
 			f := state.Filter{Labels: schema.Labels{Owner: name}, Window: allTime}
-			now := sight{seed: seed + 1, own: activity.Owners[i], shared: activity.Shared, changes: view.Changes(f, 0, state.Cursor{}, 0).Sum}
-			now.bookings, _ = view.Bookings(f, state.Cursor{}, 1000)
+			now := sight{seed: seed + 1, own: activity.Owners[i], shared: activity.Shared, changes: view.Changes(f, 0, paging.Cursor{}, 0).Sum}
+			now.bookings, _ = view.Bookings(f, paging.Cursor{}, 1000)
 			for i := range now.bookings {
 				now.bookings[i].OutOfService, now.bookings[i].Made = false, state.Known{}
 			}

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/knownbug"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // The crew is 15 km from the unit that its search finds. A booking's row has no room for that place.
@@ -15,7 +16,7 @@ func TestADivertedRequestKeepsThePlaceThatItsSearchNamed(t *testing.T) {
 	f.takesAway()
 	f.do("a:1", orNearby(&named), "booked B60-120")
 	f.do("hq:1", takingFrom("a:1", "B60-120"), "booked B60-120")
-	listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
+	listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
 	var symptom error
 	if at := NeedsOf(&listed[0].Want)[0].Place; at != named {
 		symptom = fmt.Errorf("the next unit is sought from %v, and not from %v", at, named)

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 var (
@@ -71,7 +72,7 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 	listedAt := func(f *fire, want geo.Point) {
 		f.Helper()
 		for _, tables := range []*state.Tables{f.Tables, throughCheckpoint(f.T, f.Tables), f.baseAt(1)} {
-			page, _ := tables.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
+			page, _ := tables.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
 			equal(f.T, "the place", NeedsOf(&page[0].Want)[0].Place, want)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 )
 
 // settle adds to the result of a plan those of all its steps, whatever has become of the plan. A step that has not taken
@@ -94,7 +94,7 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 		step, id := &results[i], req.Steps[i].ID
 		*step = schema.Result{Outcome: schema.Conflict, By: res.By, At: res.At}
 		switch known, taken := r.Lookup(id); {
-		case taken && again && r.Forgot(w.ID) != forgotten.No && known.Commit <= r.Base(): // or else another write has taken the id
+		case taken && again && r.Forgot(w.ID) != idfilter.No && known.Commit <= r.Base(): // or else another write has taken the id
 			step.Outcome, step.Cause = schema.Duplicate, schema.CauseForgotten
 		case taken && again && known.Place() == plan.Place():
 			step.Outcome = schema.Duplicate

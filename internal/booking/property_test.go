@@ -12,6 +12,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -284,7 +285,7 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
 	t.Helper()
 	var got, want []state.Booking
-	for after := new(state.Cursor); after != nil; {
+	for after := new(paging.Cursor); after != nil; {
 		var page []state.Booking
 		page, after = s.Bookings(f, *after, 3)
 		got = append(got, page...)
@@ -361,7 +362,7 @@ func TestStateAgreesWithModel(t *testing.T) {
 					fork := oneOf(c.Rand, b.tables.Fork, b.tables.Detach, func() *state.Tables { return throughCheckpoint(t, b.tables) })
 					branches = []*branch{b, newBranch(fork(), rules, b.models[0], b.commits)}
 					all := state.Filter{Window: schema.Window{End: schema.MinuteMax}}
-					equal(t, "changes of the copy", branches[1].tables.Changes(all, 0, state.Cursor{}, 1000), b.tables.Changes(all, 0, state.Cursor{}, 1000))
+					equal(t, "changes of the copy", branches[1].tables.Changes(all, 0, paging.Cursor{}, 1000), b.tables.Changes(all, 0, paging.Cursor{}, 1000))
 				default:
 					b.execute(t, c, id, r, state.Known{Depth: len(b.models) - 1})
 				}

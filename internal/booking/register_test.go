@@ -9,6 +9,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 )
 
@@ -67,7 +68,7 @@ func TestPriorityOrdersListsAndChangesNoResult(t *testing.T) {
 	for _, tables := range []*state.Tables{f.Tables, throughCheckpoint(t, f.Tables), f.baseAt(1)} {
 		for _, size := range []int{1, 2, 9} {
 			var unfilled []string
-			for next := new(state.Cursor); next != nil; {
+			for next := new(paging.Cursor); next != nil; {
 				var page []state.Unfilled
 				page, next = tables.Unfilled(state.UnfilledFilter{}, f.now, *next, size)
 				for _, u := range page {

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // A requestDevice has one session. It takes a new CLIENT at each restart, and goes from camp to camp.
@@ -218,7 +219,7 @@ func (r *requestRun) compare(after string) {
 		r.met["listed"] += len(want)
 		for _, tables := range []*state.Tables{r.Tables, r.follower} {
 			var got []string
-			page, _ := tables.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Owner: crew.Name}}, r.now, state.Cursor{}, 1000)
+			page, _ := tables.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Owner: crew.Name}}, r.now, paging.Cursor{}, 1000)
 			for _, u := range page {
 				got = append(got, fmt.Sprint(askedFor{u.Owner, u.Incident, u.Request}, hours{int(u.Asked[0].Start), int(schema.EndOf(u.Asked))}, u.Booking))
 			}

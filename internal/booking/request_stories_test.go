@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 func (r Request) in(incident string) Request { r.Incident = incident; return r }
@@ -197,7 +198,7 @@ func TestACrewWhoseUnitIsHandedOverKeepsItsNeed(t *testing.T) {
 			f.pass(f.office.waiting[0])
 			f.office.waiting = nil
 			f.do("b:1", ending("hq:1", ben), "applied")
-			page, _ := f.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Incident: "Cedar"}}, f.now, state.Cursor{}, 9)
+			page, _ := f.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Incident: "Cedar"}}, f.now, paging.Cursor{}, 9)
 			equal(t, "the requests of Cedar", len(page), 1)
 			f.unfilled("E-1 ana X60-120 unknown_resource")
 		})

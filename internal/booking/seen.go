@@ -8,7 +8,7 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 )
 
 // MarksMax is the most marks in one seen. BodyMax usually allows about a third as many.
@@ -102,7 +102,7 @@ func recordMarks(r state.Reader, w *bayou.Write, req *Request, res *schema.Resul
 		if !slices.Contains(req.Outdated, i) {
 			word := changes.Word{Answer: schema.Answer{Position: positionOf(w.Name), Slots: m.Slots}}
 			// A voter may have answers about a forgotten booking that the mark does not replace.
-			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != forgotten.No; counts {
+			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != idfilter.No; counts {
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
 			if m.Labelled != 0 && row.Owner == name && len(row.Slots) > 0 && m.Labelled != row.LabelSum() {

@@ -7,14 +7,15 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // everyList returns what the lists show of a view.
 func everyList(view state.Reader, f state.Filter) []any {
-	bookings, _ := view.Bookings(f, state.Cursor{}, 1000)
-	unfilled, _ := view.Unfilled(state.UnfilledFilter{Labels: f.Labels}, 1, state.Cursor{}, 1000)
+	bookings, _ := view.Bookings(f, paging.Cursor{}, 1000)
+	unfilled, _ := view.Unfilled(state.UnfilledFilter{Labels: f.Labels}, 1, paging.Cursor{}, 1000)
 	doubles, _ := view.Doubles(f.Owner, 1).Soonest(state.UnfilledFilter{Labels: f.Labels}, 1000)
-	return []any{bookings, view.Changes(f, 1, state.Cursor{}, 1000), unfilled, doubles, view.Resources("", 1000), view.Holds(), fmt.Sprint(view.Revoked()), view.Sum()}
+	return []any{bookings, view.Changes(f, 1, paging.Cursor{}, 1000), unfilled, doubles, view.Resources("", 1000), view.Holds(), fmt.Sprint(view.Revoked()), view.Sum()}
 }
 
 // pausing reads from a snapshot, and stops at every report to the meter.
@@ -55,7 +56,7 @@ func TestAnIndexThatASnapshotHasBuiltServesItsSource(t *testing.T) {
 		equal(t, "the book", f.write(t, fmt.Sprint("a:", n), wants(fmt.Sprintf("A%d-%d", 100+10*n, 110+10*n))).Outcome, schema.Booked)
 	}
 	count := func(view state.Reader) int {
-		page, _ := view.Bookings(state.Filter{Labels: schema.Labels{Owner: "ana"}, Window: allTime}, state.Cursor{}, 1000)
+		page, _ := view.Bookings(state.Filter{Labels: schema.Labels{Owner: "ana"}, Window: allTime}, paging.Cursor{}, 1000)
 		return len(page)
 	}
 	cutShort := func() (cut bool) {

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 var laterHour = schema.Window{Start: 40_000_000, End: 40_000_060}
@@ -143,7 +144,7 @@ func TestAnAnswerRecordsTheStoredIDAndIsKeptUnderAnother(t *testing.T) {
 		p.write(t, "office", putAt("T-15", 44, -121))
 		p.commit(t, &bayou.Write{Name: bayou.Name{Stream: 8, Seq: 1}, ID: "book", Body: req.Encode()})
 		b, _ := p.Booking("book")
-		changes := p.Changes(state.Filter{Window: laterHour}, 0, state.Cursor{}, 9).Changes
+		changes := p.Changes(state.Filter{Window: laterHour}, 0, paging.Cursor{}, 9).Changes
 		equal(t, "its unit, and the changes", []any{b.Slots[0].Resource, len(changes)}, []any{"T-15", 0})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 func TestWhichAnswersStayOpen(t *testing.T) {
@@ -229,7 +230,7 @@ func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
 	}
 	for i, d := range desks {
 		d.returns(fmt.Sprint("booked A60-", 130+i))
-		for _, c := range f.Changes(state.Filter{Window: allTime}, 0, state.Cursor{}, 10).Changes {
+		for _, c := range f.Changes(state.Filter{Window: allTime}, 0, paging.Cursor{}, 10).Changes {
 			equal(t, "the change of "+c.Owner+" has a cause", c.Cause != schema.CauseNone, true)
 		}
 	}
@@ -242,7 +243,7 @@ func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
 	f.do("c:1", wants("A60-120").of("d:1").from(colleague).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
 	f.do("d:2", wants("A2000-2060").of("d:1").from(dispatcher), "booked A2000-2060")
 	count := func(from schema.Minute) int {
-		return len(f.Changes(state.Filter{Labels: schema.Labels{Owner: dispatcher.Name}, Window: schema.Window{Start: from, End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes)
+		return len(f.Changes(state.Filter{Labels: schema.Labels{Owner: dispatcher.Name}, Window: schema.Window{Start: from, End: schema.MinuteMax}}, 0, paging.Cursor{}, 10).Changes)
 	}
 	equal(t, "its changes, in all and after the time that it had", []int{count(0), count(1000)}, []int{1, 0})
 }

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // A telling is a primary with tenders A, B and C, whose writes all want the same hour.
@@ -581,7 +582,7 @@ func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
 			s.write(s, "a:1", book)
 			s.write(s, "a:2", next)
 			cedar := state.Filter{Labels: schema.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
-			equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[schema.Lost], 1)
+			equal(t, "lost after "+word.String(), s.Changes(cedar, 0, paging.Cursor{}, 10).Counts[schema.Lost], 1)
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // radioing returns a dispatcher's told of all that a view lists.
@@ -21,7 +22,7 @@ func radioing(view state.Reader) Request {
 func notSeen(t *testing.T, view state.Reader, want ...string) {
 	t.Helper()
 	var got []string
-	list := view.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}, Untold: true, Joined: true}, 0, state.Cursor{}, 99)
+	list := view.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}, Untold: true, Joined: true}, 0, paging.Cursor{}, 99)
 	counted := 0
 	for _, n := range list.Counts {
 		counted += n

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -24,7 +25,7 @@ func (r Request) byDispatchFor(owner schema.Author) Request {
 func ending(id string, by schema.Author) Request { return Request{Op: Cancel, Booking: id, By: by} }
 
 func unfilledIn(r state.Reader, f state.UnfilledFilter, now schema.Minute, pageSize int) (list []string) {
-	for after := new(state.Cursor); after != nil; {
+	for after := new(paging.Cursor); after != nil; {
 		var page []state.Unfilled
 		page, after = r.Unfilled(f, now, *after, pageSize)
 		for _, u := range page {

@@ -5,7 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 )
 
 // An edit's if_version guards against changes that its author has not seen. It doesn't guard against what
@@ -18,7 +18,7 @@ func (rs *Rules) changed(r state.Reader, row *schema.Row, req *Request) bool {
 	}
 	s := r.Standing(req.IfVersion)
 	if !s.Taken {
-		onItsWay := req.keepsPast && schema.CountedBefore(req.IfVersion, req.orderID) && r.Forgot(req.IfVersion) == forgotten.No
+		onItsWay := req.keepsPast && schema.CountedBefore(req.IfVersion, req.orderID) && r.Forgot(req.IfVersion) == idfilter.No
 		return !onItsWay || row.Version != row.ID && !schema.CountedBefore(row.Version, req.IfVersion)
 	}
 	named, _ := r.Lookup(req.IfVersion)

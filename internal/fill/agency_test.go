@@ -10,6 +10,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 )
 
@@ -50,7 +51,7 @@ func (o *office) book(id, incident, unit string, start, end schema.Minute) {
 // expect checks the offers, and that the rules grant each of them and then each diversion as it was proposed.
 func (o *office) expect(want ...string) {
 	o.t.Helper()
-	list, _ := o.Unfilled(state.UnfilledFilter{}, 1, state.Cursor{}, 99)
+	list, _ := o.Unfilled(state.UnfilledFilter{}, 1, paging.Cursor{}, 99)
 	var requests []*state.Unfilled
 	for i := range list {
 		requests = append(requests, &list[i])

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/schema"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -157,7 +157,7 @@ func laptopAfterArchive(t *testing.T, books int, format string) (g, voter *rig, 
 }
 
 func TestARetryDoesNotMakeAForgottenWriteTentativeOrUnknown(t *testing.T) {
-	for format, want := range map[string]forgotten.Likelihood{"e41:%d": forgotten.Likely, "uuid-%d": forgotten.Maybe} {
+	for format, want := range map[string]idfilter.Likelihood{"e41:%d": idfilter.Likely, "uuid-%d": idfilter.Maybe} {
 		g, _, books := laptopAfterArchive(t, 9000, format) // which crowds the filter
 		old, session, cursor := books[0], new(Session), bayou.Cursor{}
 		if got := g.db.log.Tables().Forgot(old.ID); got != want {
@@ -214,7 +214,7 @@ func TestAStreamGoesOnWhenAReceiptRecallsAWriteWhoseRetryWaits(t *testing.T) {
 func TestAReceiptRecallsOnlyWhatWasForgotten(t *testing.T) {
 	g, voter, _ := laptopAfterArchive(t, 9000, "uuid-%d")
 	book := through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: 9000, End: 9060}}}})
-	for i := 0; i == 0 || g.db.log.Tables().Forgot(book.ID) == forgotten.No; i++ {
+	for i := 0; i == 0 || g.db.log.Tables().Forgot(book.ID) == idfilter.No; i++ {
 		book.ID = fmt.Sprint("new-", i)
 	}
 	archive := through(1, booking.Request{Op: booking.Archive, Before: 9100})

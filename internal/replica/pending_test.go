@@ -12,6 +12,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 func keeping(via byte, r booking.Request) Submission {
@@ -171,7 +172,7 @@ func TestPendingIsRecordedAgainAfterItWasAcknowledged(t *testing.T) {
 	g, sub := laptopAfter(t), keeping(1, bookingT14)
 	listed := func() []state.Change {
 		g.must(g.read(Session{}, Tentative))
-		return g.db.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+		return g.db.view.Tentative().Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, paging.Cursor{}, 10).Changes
 	}
 	g.send(&Session{Commit: 900}, sub)
 	seen := through(1, booking.Request{Op: booking.Seen, Marks: []changes.AckToken{changes.AckTokenOf(&listed()[0], 0)}})

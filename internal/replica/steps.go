@@ -7,7 +7,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 )
 
 // The id of a plan's step is read like any write's. The state has it at the plan's place, and this file takes the step's record from the plan's.
@@ -97,7 +97,7 @@ func (sv *Service) tentativeRecords(w *bayou.Write, prefix string) (records []Re
 
 // missingRecord is for an id that a view lacks. The receipt of a plan may say that a commit which has yet to come has taken that of a step.
 func missingRecord(reader state.Reader, id string) (Record, error) {
-	if o, _ := reader.(*state.Overlay); o == nil || !o.IsUnshown(id) || o.Forgot(id) != forgotten.No {
+	if o, _ := reader.(*state.Overlay); o == nil || !o.IsUnshown(id) || o.Forgot(id) != idfilter.No {
 		return Record{}, ErrUnknown
 	}
 	return Record{Result: Result{ID: id, Pending: true, Reason: "a write with this id has committed, and this replica has yet to catch up with that"}}, nil
@@ -106,7 +106,7 @@ func missingRecord(reader state.Reader, id string) (Record, error) {
 // checkStepIDs returns a *ConflictError if the replica knows that a new plan can't have the id of one of its steps. It adds those to the ids of the batch.
 func (sv *Service) checkStepIDs(index int, w *accepted, inBatch map[string]int) error {
 	tables := sv.db.log.Tables()
-	if len(w.request.Steps) == 0 || tables.Forgot(w.id) != forgotten.No {
+	if len(w.request.Steps) == 0 || tables.Forgot(w.id) != idfilter.No {
 		return nil
 	}
 	for i := range w.request.Steps {

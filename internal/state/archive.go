@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"emberline/internal/schema"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/tape"
 )
@@ -43,12 +43,12 @@ func (s Season) Archives(slots []schema.Slot) bool {
 func (v *view) Base() uint64 { return v.forgotten.Commit() }
 
 // Forgot implements Reader.
-func (v *view) Forgot(id string) forgotten.Likelihood { return v.forgotten.Has(id) }
+func (v *view) Forgot(id string) idfilter.Likelihood { return v.forgotten.Has(id) }
 
 // standInForForgotten gives a record to an id that a duplicate or a conflict shows to be taken. Its
 // commit is not known, so it gets that of the base, where the log has another id.
 func (t *Tables) standInForForgotten(c *change) {
-	if c.Outcome.Repeats() && !c.IsForeign() && !t.record(c.key).Is(ledger.Known) && t.Forgot(c.id) != forgotten.No {
+	if c.Outcome.Repeats() && !c.IsForeign() && !t.record(c.key).Is(ledger.Known) && t.Forgot(c.id) != idfilter.No {
 		t.setRecord(c.key, ledger.Record{Order: uint32(t.Base()), Bits: ledger.Known})
 	}
 }
@@ -57,5 +57,5 @@ func transferSeason(t *tape.Tape, s *Tables) {
 	tape.Word(t, &s.season.Before)
 	t.Long(&s.season.Commit)
 	t.Text(&s.season.ID)
-	forgotten.Transfer(t, &s.forgotten)
+	idfilter.Transfer(t, &s.forgotten)
 }

@@ -13,7 +13,8 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -61,7 +62,7 @@ func closedSeason(t *testing.T, s *Tables) *Tables {
 
 // openChanges returns what a list shows of the changes in open time. An old base doesn't name their answers.
 func openChanges(s *Tables) []Change {
-	list := s.Changes(Filter{Window: schema.Window{Start: 100, End: schema.MinuteMax}}, 0, Cursor{}, 10).Changes
+	list := s.Changes(Filter{Window: schema.Window{Start: 100, End: schema.MinuteMax}}, 0, paging.Cursor{}, 10).Changes
 	for i := range list {
 		list[i].Answers = nil
 	}
@@ -77,7 +78,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 	}
 	for _, id := range []string{"w:2", "w:7"} {
 		_, known := got.Lookup(id)
-		expect.Equal(t, id, []any{known, got.Forgot(id)}, []any{false, forgotten.Likely})
+		expect.Equal(t, id, []any{known, got.Forgot(id)}, []any{false, idfilter.Likely})
 	}
 	expect.Equal(t, "changes", openChanges(got), openChanges(whole))
 	expect.Equal(t, "how many", len(openChanges(got)), 2)
@@ -85,7 +86,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), schema.CauseTokenRevoked, whole.Passed(1)})
 	superseded, _ := got.Superseded(theTender, "ana", "other", []schema.Line{{ID: 7, Epoch: 1}})
 	expect.Equal(t, "a write is superseded", superseded != 0, true)
-	expect.Equal(t, "a new id", got.Forgot("w:13"), forgotten.No)
+	expect.Equal(t, "a new id", got.Forgot("w:13"), idfilter.No)
 }
 
 func TestEveryVoterMakesTheSameBase(t *testing.T) {
@@ -131,25 +132,6 @@ func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
 	expect.Equal(t, "of a new id", s.Apply(13, 2, 1, "v:1", duplicate) != nil, true)
 	expect.Equal(t, "error", s.Apply(13, 2, 1, "w:2", duplicate), nil)
 	expect.Equal(t, "taken", s.Standing("w:2").Taken, true)
-}
-
-func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
-	s := forgotten.New(1, func(yield func(string, bool) bool) {
-		for i := range 500_000 {
-			yield(fmt.Sprint("loose-", i), i != 8)
-		}
-		for i := range 50_000 {
-			yield(fmt.Sprint("client-", i%5000, ":", i/5000), true)
-		}
-		yield("client-7:999999999", false) // another crew's
-	})
-	expect.Equal(t, "old", []forgotten.Likelihood{s.Has("loose-7"), s.Has("loose-8"), s.Has("client-7:3")}, []forgotten.Likelihood{forgotten.Maybe, forgotten.Likely, forgotten.Likely})
-	expect.Equal(t, "runs", len(s.runs), 5002)
-	for i := range 10_000 {
-		if s.Has(fmt.Sprint("new-", i)) == forgotten.Likely || s.Has(fmt.Sprint("new-", i, ":1")) != forgotten.No || s.Has(fmt.Sprint("client-", i%5000, ":10")) != forgotten.No {
-			t.Fatal("mistaken about", i)
-		}
-	}
 }
 
 func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
@@ -24,7 +24,7 @@ func or(text, usual string) string {
 
 // checkRow returns an error if a changed row can't be true of this state.
 func (v *view) checkRow(c *change, e *schema.Effect) error {
-	if c.booking != c.key && !v.rows.record(c.booking).HasRow() && v.Forgot(e.Booking) == forgotten.No {
+	if c.booking != c.key && !v.rows.record(c.booking).HasRow() && v.Forgot(e.Booking) == idfilter.No {
 		return fmt.Errorf("state: there is no booking %q", e.Booking)
 	}
 	return v.checkFree(c, e)

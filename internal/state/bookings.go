@@ -9,6 +9,7 @@ import (
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/paging"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,15 +21,15 @@ type bookingSearch struct {
 	selection selection
 	resources map[fleet.Number]bool // nil for all
 	lengths   *slotLengths
-	list      *shortlist[ids.Key]
+	list      *paging.Shortlist[ids.Key]
 }
 
 // claimCost is how many keys of the index can be checked in the time of one claim or calendar, since those lie at random.
 const claimCost = 4
 
 // Bookings implements Reader.
-func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next *Cursor) {
-	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: newShortlist(after, limit, v.names.ids.ID)}
+func (v *view) Bookings(f Filter, after paging.Cursor, limit int) (page []Booking, next *paging.Cursor) {
+	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: paging.New(after, limit, v.names.ids.ID)}
 	if len(f.Resources) > 0 {
 		s.resources = map[fleet.Number]bool{}
 	}
@@ -42,13 +43,13 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 		budget = s.selection[0].bookings.Len() / claimCost
 	}
 	if !s.byCalendars(budget) {
-		if s.list = newShortlist(after, limit, v.names.ids.ID); len(s.selection) > 0 {
+		if s.list = paging.New(after, limit, v.names.ids.ID); len(s.selection) > 0 {
 			s.among(v.holdersIn(s.selection))
 		} else {
 			s.among(v.holders(s.orders))
 		}
 	}
-	keys, next := s.list.page()
+	keys, next := s.list.Page()
 	for _, k := range keys {
 		page = append(page, v.booking(v.names.ids.ID(k), k, v.rows.record(k)))
 	}
@@ -74,7 +75,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 			claims = s.rows.appendClaims(claims[:0], n, w, batch)
 			s.spend(1 + len(claims))
 			for _, c := range claims {
-				if s.Steady || s.list.wants(uint64(c.Start)) {
+				if s.Steady || s.list.Wants(uint64(c.Start)) {
 					s.considerClaim(n, c)
 					budget--
 				}
@@ -98,7 +99,7 @@ func (s *bookingSearch) considerClaim(n fleet.Number, c calendar.Claim) {
 			return
 		}
 	}
-	s.list.add(s.rank(c.Booking, r, c.Start), c.Booking)
+	s.list.Add(s.rank(c.Booking, r, c.Start), c.Booking)
 }
 
 // among looks at some active bookings. Most are ruled out by their records alone.
@@ -107,15 +108,15 @@ func (s *bookingSearch) among(holders iter.Seq2[ids.Key, ledger.Record]) {
 		only := r.FirstSlot()
 		switch {
 		case r.Is(ledger.Several):
-		case only.Start >= s.End || !s.lengths.mayReach(only, s.Start) || !s.list.wants(s.rank(k, r, only.Start)) || !s.counts(only.Resource):
+		case only.Start >= s.End || !s.lengths.mayReach(only, s.Start) || !s.list.Wants(s.rank(k, r, only.Start)) || !s.counts(only.Resource):
 			continue
 		case only.Start >= s.Start:
-			s.list.add(s.rank(k, r, only.Start), k)
+			s.list.Add(s.rank(k, r, only.Start), k)
 			continue
 		}
 		s.spend(workPerRow)
 		if first, ok := s.firstInWindow(k, r); ok {
-			s.list.add(s.rank(k, r, first.Start), k)
+			s.list.Add(s.rank(k, r, first.Start), k)
 		}
 	}
 }

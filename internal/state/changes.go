@@ -10,10 +10,11 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
+	"emberline/internal/state/paging"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -47,7 +48,7 @@ type Change struct {
 // A ChangeList is one page of changes, with figures for the whole list.
 type ChangeList struct {
 	Changes []Change
-	Next    *Cursor // nil at the end
+	Next    *paging.Cursor // nil at the end
 	Counts  [schema.ChangeKinds]int
 	Past    int
 	// Sum differs whenever the list does, but for the passing of time. It means something only
@@ -65,8 +66,8 @@ type finding struct {
 }
 
 // Changes implements Reader.
-func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (list ChangeList) {
-	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.Name(c.owner) })
+func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit int) (list ChangeList) {
+	short := paging.New(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.Name(c.owner) })
 	note := func(c finding, content uint64) {
 		if c.tentative {
 			content++
@@ -86,7 +87,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 			rank, list.Past = rank|past, list.Past+1
 		}
 		if list.Counts[kind]++; limit > 0 {
-			short.add(rank, c)
+			short.Add(rank, c)
 		}
 	}
 
@@ -136,7 +137,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after Cursor, limit int) (li
 
 	if limit > 0 {
 		var findings []finding
-		findings, list.Next = short.page()
+		findings, list.Next = short.Page()
 		list.Changes = slices.Grow(list.Changes, len(findings))
 		for _, c := range findings {
 			list.Changes = append(list.Changes, v.spell(c))
@@ -162,7 +163,7 @@ func (v *view) cannotDescribe(c finding) bool {
 		lacks = c.tentative && v.names.owners.Name(r.Owner) != v.names.owners.Name(c.owner) &&
 			r.Is(ledger.Known) && !r.Is(ledger.Tentative) && uint64(r.Order) <= v.Base() && fleet.EndOf(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
 	}
-	return lacks && v.Forgot(v.names.ids.ID(c.key)) != forgotten.No
+	return lacks && v.Forgot(v.names.ids.ID(c.key)) != idfilter.No
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
@@ -219,14 +220,14 @@ func (v *view) postingsIn(s selection) iter.Seq[posting] {
 	if len(s) == 0 {
 		return v.postings
 	}
-	own, unlabelled := s[0].notices.clone(), new(sparseKeys)
+	own, unlabelled := s[0].notices.Clone(), new(ids.Set)
 	if s[0].kind != names.ByOwner && v.Base() != 0 { // see mayMatch
-		unlabelled = s[0].find("").notices.clone()
+		unlabelled = s[0].find("").notices.Clone()
 	}
 	return func(yield func(posting) bool) {
-		for _, keys := range [...]*sparseKeys{own, unlabelled} {
-			for k := range keys.all {
-				if v.spend(workPerRow); (keys == own || !own.has(k)) && !yield(v.rows.posting(k)) {
+		for _, keys := range [...]*ids.Set{own, unlabelled} {
+			for k := range keys.All {
+				if v.spend(workPerRow); (keys == own || !own.Has(k)) && !yield(v.rows.posting(k)) {
 					return
 				}
 			}

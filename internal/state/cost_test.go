@@ -19,6 +19,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -213,7 +214,7 @@ func TestTheShortCutLeavesTheSameTables(t *testing.T) {
 					q := s.Request(e.ID, row.Labels)
 					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Want, append([]schema.KeptWord(nil), q.Words...)})
 				}
-				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, state.Cursor{}, 500).Changes)
+				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, paging.Cursor{}, 500).Changes)
 				archive := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.Archive, Before: 1}}}
 				if err := s.Apply(s.Head()+1, 98, 1, "archive", archive.Encode()); err != nil {
 					t.Fatal(err)

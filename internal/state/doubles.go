@@ -13,6 +13,7 @@ import (
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
+	"emberline/internal/state/paging"
 )
 
 // The rules give a request a second unit where both were promised, or where they can't tell that two books mean the same.
@@ -50,7 +51,7 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 		return d
 	}
 	owners := v.selection(schema.Labels{Owner: owner})
-	var keys *sparseKeys
+	var keys *ids.Set
 	if owner != "" { // a crew's laptop then needs no index of everybody's numbers
 		keys = &owners[0].bookings
 	} else {
@@ -58,7 +59,7 @@ func (v *view) Doubles(owner string, now schema.Minute) *Doubles {
 		keys = &d.index.suspects
 	}
 	d.lengths = v.slotLengths()
-	for k := range keys.clone().all {
+	for k := range keys.Clone().All {
 		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).Owner) {
 			v.spend(2 * workPerRow)
 			d.add(k, v.names.owners.Labels(v.rows.holder(k).Owner))
@@ -154,11 +155,11 @@ func (d *Doubles) stints(keys []ids.Key) (stints []stint) {
 
 // Soonest returns the first doubles of which a filter selects any booking, and counts the rest.
 func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int) {
-	list := newShortlist(Cursor{}, limit, func(bookings []string) string { return strings.Join(bookings, " ") })
+	list := paging.New(paging.Cursor{}, limit, func(bookings []string) string { return strings.Join(bookings, " ") })
 	consider := func(keys []ids.Key) {
 		bookings, from := overlapping(d.stints(keys))
 		if slices.ContainsFunc(bookings, func(id string) bool { return d.selects(f, d.v.keyOf(id)) }) {
-			list.add(uint64(from), bookings)
+			list.Add(uint64(from), bookings)
 			more++
 		}
 	}
@@ -170,7 +171,7 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 			consider(keys)
 		}
 	}
-	soonest, _ := list.page()
+	soonest, _ := list.Page()
 	for _, bookings := range soonest {
 		k := d.v.keyOf(bookings[0])
 		page = append(page, Double{d.ownerOf(k), strings.Clone(d.numberOf(k)), bookings})

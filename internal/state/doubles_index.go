@@ -16,7 +16,7 @@ type numberIndex struct {
 	dropped bool // too many were unfiled, so the next list begins another index
 
 	first    map[uint32]ids.Key // by a hash of an owner and a number, the first booking that had both
-	suspects sparseKeys         // have shared those with another booking, or are marked as doubles
+	suspects ids.Set            // have shared those with another booking, or are marked as doubles
 }
 
 // An ownedKey is a booking with an owner that it has had.
@@ -81,7 +81,7 @@ func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {
 	first, known := x.first[hash]
 	if v.rows.extra(ledger.Requests, k) == "" { // its id matters only as another's number
 		if known {
-			x.suspects.add(first)
+			x.suspects.Add(first)
 		}
 		return
 	}
@@ -89,14 +89,14 @@ func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {
 	if !known {
 		x.first[hash] = k
 	} else if first != k {
-		x.suspects.add(first)
+		x.suspects.Add(first)
 		suspect = true
 	}
 	for _, id := range idsSpeltLike(number) {
 		suspect = suspect || v.rows.record(v.keyOf(id)).IsBooking()
 	}
 	if suspect {
-		x.suspects.add(k)
+		x.suspects.Add(k)
 	}
 }
 

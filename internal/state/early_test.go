@@ -7,6 +7,7 @@ import (
 	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/paging"
 )
 
 func slotOf(resource string, start schema.Minute) schema.Slot {
@@ -39,7 +40,7 @@ func TestAnEarlyResultIsFinalAndOlderRowsGiveWay(t *testing.T) {
 	expect.Equal(t, "commit", k.Commit, 90)
 	expectBooking(t, o, "e:1", false, slotOf("T", 30), slotOf("NEW", 0))
 	expectBooking(t, o, "w:3", true, slotOf("U", 0))
-	changes := o.Changes(Filter{Window: schema.Window{Start: 0, End: 600}}, 0, Cursor{}, 9).Changes
+	changes := o.Changes(Filter{Window: schema.Window{Start: 0, End: 600}}, 0, paging.Cursor{}, 9).Changes
 	expect.Equal(t, "changes", len(changes), 1)
 	expect.Equal(t, "the change", []any{changes[0].Booking, len(changes[0].Was), changes[0].Now, changes[0].Tentative}, []any{"w:3", 2, []schema.Slot{slotOf("U", 0)}, true})
 
@@ -175,7 +176,7 @@ func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {
 }
 
 func changesIn(r Reader) []Change {
-	return r.Changes(Filter{Window: schema.Window{Start: 0, End: schema.MinuteMax}}, 0, Cursor{}, 9).Changes
+	return r.Changes(Filter{Window: schema.Window{Start: 0, End: schema.MinuteMax}}, 0, paging.Cursor{}, 9).Changes
 }
 
 func outageOf(resource string) schema.Effect {
@@ -185,11 +186,11 @@ func outageOf(resource string) schema.Effect {
 func TestAnEarlyBookingOfSeveralSlotsIsListedOnce(t *testing.T) {
 	o := withOneBooking(t)
 	o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 100), slotOf("U", 200))))
-	page, _ := o.Bookings(Filter{Window: schema.Window{Start: 100, End: 900}}, Cursor{}, 9)
+	page, _ := o.Bookings(Filter{Window: schema.Window{Start: 100, End: 900}}, paging.Cursor{}, 9)
 	expect.Equal(t, "bookings", len(page), 1)
 
 	o.Apply(3, 1, "d:1", resultOf(outageOf("T")))
-	changes := o.Changes(Filter{Window: schema.Window{Start: 100, End: 900}}, 180, Cursor{}, 9).Changes
+	changes := o.Changes(Filter{Window: schema.Window{Start: 100, End: 900}}, 180, paging.Cursor{}, 9).Changes
 	expect.Equal(t, "changes, and whether the first slot's end makes it past", []any{len(changes), changes[0].Past}, []any{1, false})
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -38,7 +39,7 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 	}
 	for _, tables := range []*Tables{made, loaded} {
 		var got []string
-		for next := new(Cursor); next != nil; {
+		for next := new(paging.Cursor); next != nil; {
 			var list []Booking
 			list, next = tables.Bookings(Filter{Window: schema.Window{End: schema.MinuteMax}, Steady: true}, *next, page)
 			for _, b := range list {

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"iter"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -37,7 +36,7 @@ type labelIndex struct {
 // A group has the keys that may have one label.
 type group struct {
 	number            int
-	bookings, notices sparseKeys
+	bookings, notices ids.Set
 }
 
 func (x *labelIndex) groupOf(o names.Owner) *group {
@@ -60,56 +59,6 @@ func (x *labelIndex) groups() int {
 // find returns an empty group for a label that nothing has.
 func (x *labelIndex) find(label string) *group { return cmp.Or(x.byKey[label], &group{number: -1}) }
 
-// A sparseKeys is a set of keys, which is small if they are those of a few clients. The zero value is empty.
-type sparseKeys struct {
-	pages []keyPage // in order
-	count int
-}
-
-type keyPage struct{ number, keys uint32 }
-
-// Len counts the keys.
-func (s *sparseKeys) Len() int { return s.count }
-
-// add adds a key.
-func (s *sparseKeys) add(k ids.Key) {
-	number, bit := uint32(k/ids.PageSize), uint32(1)<<(k%ids.PageSize)
-	i := len(s.pages) - 1
-	if i < 0 || s.pages[i].number != number {
-		var found bool
-		if i, found = s.find(number); !found {
-			s.pages = slices.Insert(s.pages, i, keyPage{number: number})
-		}
-	}
-	if p := &s.pages[i]; p.keys&bit == 0 {
-		p.keys, s.count = p.keys|bit, s.count+1
-	}
-}
-
-// clone returns an independent copy.
-func (s *sparseKeys) clone() *sparseKeys { return &sparseKeys{slices.Clone(s.pages), s.count} }
-
-func (s *sparseKeys) find(number uint32) (int, bool) {
-	return slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) })
-}
-
-// has reports whether the set has a key.
-func (s *sparseKeys) has(k ids.Key) bool {
-	i, found := s.find(uint32(k / ids.PageSize))
-	return found && s.pages[i].keys>>(k%ids.PageSize)&1 != 0
-}
-
-// all yields the keys in order.
-func (s *sparseKeys) all(yield func(ids.Key) bool) {
-	for _, p := range s.pages {
-		for keys := p.keys; keys != 0; keys &= keys - 1 {
-			if !yield(ids.Key(p.number)*ids.PageSize + ids.Key(bits.TrailingZeros32(keys))) {
-				return
-			}
-		}
-	}
-}
-
 // slotLengths has the longest slot that each resource has had. A record has the start of a slot but not its end,
 // so this spares a look at the calendar for one that is long over.
 type slotLengths []schema.Minute
@@ -131,7 +80,7 @@ func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []fleet.Slot) {
 	}
 	for _, labels := range &x.labels {
 		if labels != nil {
-			labels.groupOf(o).bookings.add(k)
+			labels.groupOf(o).bookings.Add(k)
 		}
 	}
 	if x.lengths != nil {
@@ -152,7 +101,7 @@ func (x *listIndex) noteNotices(k ids.Key, notices string) {
 func (x *labelIndex) noteNotices(k ids.Key, notices string) {
 	for h := range heads(notices) {
 		if h.kind.IsChange() {
-			x.groupOf(h.owner).notices.add(k)
+			x.groupOf(h.owner).notices.Add(k)
 		}
 	}
 }
@@ -225,7 +174,7 @@ func (x *listIndex) addRows(rows listRows) {
 			continue
 		}
 		for k, r := range rows.ownHolders(anyOrder) {
-			labels.groupOf(r.Owner).bookings.add(k)
+			labels.groupOf(r.Owner).bookings.Add(k)
 		}
 		for p := range rows.ownPostings() {
 			labels.noteNotices(p.Key, p.notices)
@@ -275,7 +224,7 @@ func (s selection) has(o names.Owner) bool {
 // holdersIn yields the active bookings of a selection that is not empty, in the order of their keys.
 func (v *view) holdersIn(s selection) iter.Seq2[ids.Key, ledger.Record] {
 	return func(yield func(ids.Key, ledger.Record) bool) {
-		for k := range s[0].bookings.clone().all {
+		for k := range s[0].bookings.Clone().All {
 			v.spend(1)
 			if r := v.rows.holder(k); r.Is(ledger.Active) && s.has(r.Owner) && !yield(k, r) {
 				return

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema/geo"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/taken"
 )
 
@@ -188,9 +189,11 @@ func (l *Lane) History(id string) []uint64 {
 
 // Lists build indexes that lanes share, and no rule needs them.
 
-func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)     { panic(intern.ErrShared) }
-func (*Lane) Changes(Filter, schema.Minute, Cursor, int) ChangeList { panic(intern.ErrShared) }
-func (*Lane) Unfilled(UnfilledFilter, schema.Minute, Cursor, int) ([]Unfilled, *Cursor) {
+func (*Lane) Bookings(Filter, paging.Cursor, int) ([]Booking, *paging.Cursor) {
+	panic(intern.ErrShared)
+}
+func (*Lane) Changes(Filter, schema.Minute, paging.Cursor, int) ChangeList { panic(intern.ErrShared) }
+func (*Lane) Unfilled(UnfilledFilter, schema.Minute, paging.Cursor, int) ([]Unfilled, *paging.Cursor) {
 	panic(intern.ErrShared)
 }
 func (*Lane) Doubles(string, schema.Minute) *Doubles { panic(intern.ErrShared) }

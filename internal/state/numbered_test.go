@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/paging"
 )
 
 type textCommit struct {
@@ -119,7 +120,7 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 			}
 		}
 		slices.Sort(all)
-		changes := s.Changes(Filter{Window: schema.Window{End: schema.MinuteMax}}, 300, Cursor{}, 99)
+		changes := s.Changes(Filter{Window: schema.Window{End: schema.MinuteMax}}, 300, paging.Cursor{}, 99)
 		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.wants.Latest()) > 0))
 	}
 	f.Fuzz(func(t *testing.T, definitions string, count uint8, rows, texts []byte) {

@@ -2,7 +2,7 @@ package state
 
 import (
 	"emberline/internal/schema"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 )
@@ -27,7 +27,7 @@ func (o *Overlay) noteStated(k ids.Key) {
 
 // noteForgotten is for a tentative result. If that turns on what the replica has forgotten, so do its notices.
 func (o *Overlay) noteForgotten(c *change) {
-	if c.Cause != schema.CauseForgotten && (c.Cause != schema.CauseArchived || o.Forgot(c.id) == forgotten.No) {
+	if c.Cause != schema.CauseForgotten && (c.Cause != schema.CauseArchived || o.Forgot(c.id) == idfilter.No) {
 		return
 	}
 	for i := range c.Effects {

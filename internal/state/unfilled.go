@@ -12,6 +12,7 @@ import (
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 )
 
@@ -56,24 +57,24 @@ type openRow struct {
 const workPerWant = 60
 
 // Unfilled implements Reader.
-func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
+func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after paging.Cursor, limit int) (page []Unfilled, next *paging.Cursor) {
 	s := v.searchUnfilled(f, now)
 	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
-	var listed Cursor                  // the place of the last want on the page
+	var listed paging.Cursor           // the place of the last want on the page
 	for w := range s.byPriority(after) {
-		first, known := described[w.item.request]
+		first, known := described[w.Item.request]
 		if !known {
-			s.spend(1 + fold.Work(s.names.owners.Labels(w.item.owner).Incident, s.rows.extra(ledger.Requests, w.item.book)))
-			if s.isFilled(w.item) {
+			s.spend(1 + fold.Work(s.names.owners.Labels(w.Item.owner).Incident, s.rows.extra(ledger.Requests, w.Item.book)))
+			if s.isFilled(w.Item) {
 				continue
 			}
-			first = s.describing(w.item.request)
-			described[w.item.request] = first
+			first = s.describing(w.Item.request)
+			described[w.Item.request] = first
 		}
-		if first == nil || first.book != w.item.book || wantRank(&first.RequestRow.Want) != w.item.rank {
+		if first == nil || first.book != w.Item.book || wantRank(&first.RequestRow.Want) != w.Item.rank {
 			continue
 		}
-		described[w.item.request] = nil
+		described[w.Item.request] = nil
 		if u, filled := s.spell(first); !filled && len(page) == limit {
 			return page, &listed
 		} else if !filled {
@@ -88,13 +89,13 @@ const priorityShift = 40
 
 // byPriority yields the candidates after a cursor in the order of the list: the urgent ones and then the others, each by the
 // priority of their incidents. The index knows no priorities, since those change. So this goes through it once for each that is in use.
-func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]] {
+func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[*wantSummary]] {
 	var used [register.PriorityMax + 1]bool // by Incident.Standing
 	for _, i := range s.register.Incidents() {
 		used[i.Standing()] = true
 	}
 	began := new(register.Incident{Priority: uint8(after.Rank >> priorityShift)}).Standing()
-	if after == (Cursor{}) {
+	if after == (paging.Cursor{}) {
 		began = 0
 	}
 	after.Rank %= 1 << priorityShift
@@ -102,20 +103,20 @@ func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]]
 		return s.inOrder(after)
 	}
 	standings := map[names.Owner]uint8{}
-	return func(yield func(ranked[*wantSummary]) bool) {
+	return func(yield func(paging.Ranked[*wantSummary]) bool) {
 		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
-			for standing := began; standing <= register.PriorityMax; standing, after = standing+1, (Cursor{}) {
+			for standing := began; standing <= register.PriorityMax; standing, after = standing+1, (paging.Cursor{}) {
 				if !used[standing] {
 					continue
 				}
-				for w := range s.inOrder(Cursor{max(after.Rank, half), after.Tie}) {
+				for w := range s.inOrder(paging.Cursor{Rank: max(after.Rank, half), Tie: after.Tie}) {
 					if w.Rank >= half+routine {
 						break
 					}
-					has, known := standings[w.item.owner]
+					has, known := standings[w.Item.owner]
 					if !known {
-						has = s.view.Incident(s.names.owners.Labels(w.item.owner).Incident).Standing()
-						standings[w.item.owner] = has
+						has = s.view.Incident(s.names.owners.Labels(w.Item.owner).Incident).Standing()
+						standings[w.Item.owner] = has
 					}
 					if w.Rank |= uint64(standing+1) % (register.PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
 						return
@@ -127,12 +128,12 @@ func (s *unfilledSearch) byPriority(after Cursor) iter.Seq[ranked[*wantSummary]]
 }
 
 // inOrder yields the candidates after a cursor, in the order of their ranks.
-func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
-	return func(yield func(ranked[*wantSummary]) bool) {
-		var tied []ranked[*wantSummary]
+func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*wantSummary]] {
+	return func(yield func(paging.Ranked[*wantSummary]) bool) {
+		var tied []paging.Ranked[*wantSummary]
 		flush := func() bool {
-			slices.SortFunc(tied, func(a, b ranked[*wantSummary]) int { return strings.Compare(a.Tie, b.Tie) })
-			stopped := slices.ContainsFunc(tied, func(w ranked[*wantSummary]) bool { return !yield(w) })
+			slices.SortFunc(tied, func(a, b paging.Ranked[*wantSummary]) int { return strings.Compare(a.Tie, b.Tie) })
+			stopped := slices.ContainsFunc(tied, func(w paging.Ranked[*wantSummary]) bool { return !yield(w) })
 			tied = tied[:0]
 			return !stopped
 		}
@@ -141,7 +142,7 @@ func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 				return
 			}
 			if id := s.names.ids.ID(w.book); w.rank > after.Rank || id > after.Tie {
-				tied = append(tied, ranked[*wantSummary]{Cursor{w.rank, id}, w})
+				tied = append(tied, paging.Ranked[*wantSummary]{Cursor: paging.Cursor{Rank: w.rank, Tie: id}, Item: w})
 			}
 		}
 		flush()

@@ -2,7 +2,7 @@ package state
 
 import (
 	"emberline/internal/schema"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/tape"
@@ -83,7 +83,7 @@ func (v *view) recall(rows string) {
 	for in := schema.ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
 		s, ok := v.readOldRecord(schema.ReadRow(in.Text()))
 		had := v.rows.record(s.Key)
-		forgotten := uint64(s.Order) <= v.Base() && v.Forgot(v.names.ids.ID(s.Key)) != forgotten.No && !had.HasRow() && !had.Is(ledger.Tentative)
+		forgotten := uint64(s.Order) <= v.Base() && v.Forgot(v.names.ids.ID(s.Key)) != idfilter.No && !had.HasRow() && !had.Is(ledger.Tentative)
 		if ok && (!s.Is(ledger.Known) || forgotten) && v.restore(&s.spelledRecord) {
 			restored = append(restored, s)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"emberline/internal/schema"
+	"emberline/internal/state/paging"
 )
 
 // oldLog applies results of rules level 2 to a fleet of one tender, A.
@@ -29,7 +30,7 @@ func (l *oldLog) add(id, by string, outcome schema.Outcome, effects ...schema.Ef
 }
 
 func (l *oldLog) changesFrom(m schema.Minute) []Change {
-	return l.Changes(Filter{Window: schema.Window{Start: m, End: schema.MinuteMax}}, 0, Cursor{}, 10).Changes
+	return l.Changes(Filter{Window: schema.Window{Start: m, End: schema.MinuteMax}}, 0, paging.Cursor{}, 10).Changes
 }
 
 func oldTelling(booking string, kind schema.ChangeKind) schema.Effect {

@@ -17,6 +17,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // A crew remembers what it takes each of its bookings to hold: from the answers that any of its devices has heard, and
@@ -158,7 +159,7 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 var noTimeHasPassed schema.Minute
 
 func allChanges(r state.Reader, f state.Filter) []state.Change {
-	return r.Changes(f, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
+	return r.Changes(f, noTimeHasPassed, paging.Cursor{}, 1<<20).Changes
 }
 
 // asListed is a change with its mark, as a client reads it.
@@ -193,7 +194,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 	filter := state.Filter{Labels: schema.Labels{Owner: name}, Window: allTime}
 	listed := allChanges(reader, filter)
 	ids := slices.Collect(maps.Keys(o.beliefs))
-	assigned, _ := reader.Bookings(filter, state.Cursor{}, 1<<20)
+	assigned, _ := reader.Bookings(filter, paging.Cursor{}, 1<<20)
 	for _, b := range assigned {
 		ids = append(ids, b.ID)
 	}
@@ -268,7 +269,7 @@ func endOf(slots []client.Slot) (end schema.Minute) {
 
 // lapsesEarly reports whether a change is past before the slots that its owner counts on have ended.
 func lapsesEarly(reader state.Reader, filter state.Filter, id string, end schema.Minute) bool {
-	return end > 0 && slices.ContainsFunc(reader.Changes(filter, end-1, state.Cursor{}, 1<<20).Changes, func(c state.Change) bool {
+	return end > 0 && slices.ContainsFunc(reader.Changes(filter, end-1, paging.Cursor{}, 1<<20).Changes, func(c state.Change) bool {
 		return c.Booking == id && c.Past
 	})
 }

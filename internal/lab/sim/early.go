@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // A view with receipts has skipped commits, so it is no state that the log ever had. But whatever it
@@ -104,7 +105,7 @@ func (w *world) overBy() schema.Minute {
 // checkListed checks that the list of bookings has each one in the calendars just once.
 func (p *process) checkListed(shown state.Reader) {
 	var listed []string
-	page, more := shown.Bookings(state.Filter{Window: allTime}, state.Cursor{}, holdsCheckedMax)
+	page, more := shown.Bookings(state.Filter{Window: allTime}, paging.Cursor{}, holdsCheckedMax)
 	for _, b := range page {
 		listed = append(listed, b.ID)
 	}

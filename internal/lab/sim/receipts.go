@@ -14,7 +14,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
 	"emberline/internal/wire"
 )
 
@@ -309,7 +309,7 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 func (c *crew) checkEarlyIn(p *process, reader state.Reader) {
 	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
-		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != forgotten.No) {
+		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != idfilter.No) {
 			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given%s%s", c.name, commit, e.ID, c.world.ledger.storyOf(e.ID), p.tailOf(e.ID))
 		}
 		for _, part := range partsAsAccepted(e.Write) {

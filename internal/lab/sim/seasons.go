@@ -15,7 +15,8 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
-	"emberline/internal/state/forgotten"
+	"emberline/internal/state/idfilter"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 	"emberline/internal/wire"
 )
@@ -114,8 +115,8 @@ func openTime(before schema.Minute) state.Filter {
 
 // otherBooking returns one in open time that two states don't have alike, if there is any.
 func otherBooking(got, whole state.Reader, before schema.Minute) (id string, err error) {
-	bookings, _ := got.Bookings(openTime(before), state.Cursor{}, 1<<20)
-	want, _ := whole.Bookings(openTime(before), state.Cursor{}, 1<<20)
+	bookings, _ := got.Bookings(openTime(before), paging.Cursor{}, 1<<20)
+	want, _ := whole.Bookings(openTime(before), paging.Cursor{}, 1<<20)
 	if reflect.DeepEqual(bookings, want) {
 		return "", nil
 	}
@@ -130,7 +131,7 @@ func otherBooking(got, whole state.Reader, before schema.Minute) (id string, err
 
 // changesOf returns changes by booking and owner.
 func changesOf(r state.Reader, f state.Filter, before schema.Minute) map[string]state.Change {
-	list := r.Changes(f, before, state.Cursor{}, 1<<20).Changes
+	list := r.Changes(f, before, paging.Cursor{}, 1<<20).Changes
 	byKey := make(map[string]state.Change, len(list))
 	for _, c := range list {
 		byKey[c.Booking+" "+c.Owner] = described(c)
@@ -221,7 +222,7 @@ func (p *process) checkAgainstWholeLog() {
 // namesForgotten reports whether a write names a booking, a request or a version that the replica can't tell from one that it has forgotten.
 func (p *process) namesForgotten(s booking.Step) bool {
 	base := p.log().View().Committed()
-	return s.Number != "" && base.Forgot(s.Number) != forgotten.No || s.Booking != "" && (base.Forgot(s.Booking) != forgotten.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != forgotten.No)
+	return s.Number != "" && base.Forgot(s.Number) != idfilter.No || s.Booking != "" && (base.Forgot(s.Booking) != idfilter.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != idfilter.No)
 }
 
 func causeOf(result string) schema.Cause {
@@ -253,7 +254,7 @@ func (p *process) hasOrForgot(view state.Reader, id string) bool {
 	if o, _ := view.(*state.Overlay); o != nil && o.IsUnshown(id) && p.world.ledger.lostSteps[id] {
 		return true // it has the receipt of the plan, and reads the step as pending
 	}
-	return ok || p.mayLack(id) && view.Forgot(id) != forgotten.No
+	return ok || p.mayLack(id) && view.Forgot(id) != idfilter.No
 }
 
 // passFloor runs before the commits that a replica has just applied are checked.

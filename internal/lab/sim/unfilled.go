@@ -11,6 +11,7 @@ import (
 	"emberline/internal/api"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 )
 
 // This file gives books the numbers of requests, and judges the list of unfilled requests and the histories of bookings.
@@ -32,7 +33,7 @@ func (r *requests) sighting() time.Time {
 
 // unfilledOf reads a whole list in pages of some size, and spells each request out.
 func unfilledOf(r state.Reader, f state.UnfilledFilter, pageSize int) (list []client.Unfilled) {
-	for after := new(state.Cursor); after != nil; {
+	for after := new(paging.Cursor); after != nil; {
 		var page []state.Unfilled
 		page, after = r.Unfilled(f, noTimeHasPassed, *after, pageSize)
 		for _, u := range page {
@@ -81,7 +82,7 @@ func (p *process) checkRequests(view, plain state.Reader) {
 	if err := otherRequest(unfilledOf(view, state.UnfilledFilter{}, 1<<20), unfilledOf(plain, state.UnfilledFilter{}, 1<<20), p.storyOf); err != nil {
 		p.violate("unfilled", "in its tentative view %v", err)
 	}
-	bookings, _ := view.Bookings(openTime(view.Season().Before), state.Cursor{}, 1<<20)
+	bookings, _ := view.Bookings(openTime(view.Season().Before), paging.Cursor{}, 1<<20)
 	fillers := map[[2]string]string{}
 	for _, b := range bookings {
 		request := l.model.RequestOf(b.ID, b.Incident, b.Request)

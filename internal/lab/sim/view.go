@@ -11,6 +11,7 @@ import (
 	"emberline/internal/changes"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/wire"
 )
 
@@ -257,7 +258,7 @@ func (p *process) checkChanges(view, plain state.Reader) {
 func (p *process) compareChanges(view, plain state.Reader, compared int) {
 	var lists [2]state.ChangeList
 	for i, r := range [...]state.Reader{view, plain} {
-		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
+		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, paging.Cursor{}, compared)
 		lists[i].Sum = 0
 		for j, c := range lists[i].Changes {
 			lists[i].Changes[j] = described(c)

@@ -1,11 +1,11 @@
-// Package forgotten remembers, in little space, which ids an archive has taken from a replica.
+// Package idfilter remembers, in little space, which ids an archive has taken from a replica.
 //
 // A retry must not be executed again, and a new write must be, so a Filter knows most ids exactly, by their hashes.
 // A client's counters make one run of those. Only the bulk of the ids that have no counter is left to a Bloom filter
 // of a fixed size: the books for closed time, whose retries the rules reject anyway.
 //
 // Invariant: Has never says No of an id that was given to New.
-package forgotten
+package idfilter
 
 import (
 	"encoding/binary"
