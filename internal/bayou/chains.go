@@ -3,7 +3,7 @@ package bayou
 import (
 	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
-	"emberline/internal/state"
+	"emberline/internal/state/footprint"
 )
 
 // chains divide the writes of a round among lanes. Those with one subject make a chain, since each builds on the one before.
@@ -56,9 +56,9 @@ func (c *chains) divide(writes []*Write, subject func(*Write) string) {
 func (c *chains) before(i int) (int, bool) { return int(c.links[i].before), int(c.links[i].first) != i }
 
 // of returns the chain of the ith write, or zero if that is alone in it.
-func (c *chains) of(i int) state.Chain {
+func (c *chains) of(i int) footprint.Chain {
 	if first := c.links[i].first; c.links[first].last != first {
-		return state.Chain(first + 1)
+		return footprint.Chain(first + 1)
 	}
 	return 0
 }

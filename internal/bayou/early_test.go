@@ -82,7 +82,7 @@ func (h *homecoming) request(view state.Reader) booking.Request {
 		terms := schema.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{h.tender()}[:h.IntN(2)], Window: h.window(), Always: true}
 		r = booking.Request{Op: booking.PutHold, By: dispatcher, Hold: &terms}
 	case 12:
-		if list := view.Changes(allTime, 0, state.Cursor{}, 1).Changes; len(list) > 0 {
+		if list := view.Changes(allTime, 0, paging.Cursor{}, 1).Changes; len(list) > 0 {
 			r = booking.Request{Op: booking.Seen, By: schema.Author{Name: list[0].Owner, Rights: schema.Crew}, Marks: []changes.AckToken{changes.AckTokenOf(&list[0], 0)}}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/state"
+	"emberline/internal/state/footprint"
 )
 
 // Precedents are the steps that the shown replay has lost, to a commit or to a write that came late. Such a write keeps its
@@ -11,7 +12,7 @@ import (
 type precedents struct {
 	steps []precedent // in the tentative order
 	next  int
-	drift state.Drift
+	drift footprint.Drift
 }
 
 type precedent struct {
@@ -49,7 +50,7 @@ func (p *precedents) find(h *held) *precedent {
 		if p.next++; s.held == h {
 			return s
 		}
-		p.drift.AddStep(s.Footprint)
+		p.drift.AddStep(&s.Step)
 	}
 	return nil
 }
@@ -59,11 +60,11 @@ func (p *precedents) decided(was, is *precedent) {
 	switch {
 	case !p.remain():
 	case was == nil:
-		p.drift.AddStep(is.Footprint)
+		p.drift.AddStep(&is.Step)
 	case was.result == is.result:
-		p.drift.AddRepeat(was.Footprint, is.Footprint)
+		p.drift.AddRepeat(&was.Step, &is.Step)
 	default:
-		p.drift.AddStep(was.Footprint)
-		p.drift.AddStep(is.Footprint)
+		p.drift.AddStep(&was.Step)
+		p.drift.AddStep(&is.Step)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/state"
+	"emberline/internal/state/footprint"
 )
 
 // A View is what readers are shown: a committed state, and the tail replayed in an overlay
@@ -26,8 +27,8 @@ type View struct {
 	lagging bool
 
 	precedents precedents
-	touched    state.Touches // by the commits since the base of shown
-	unwatched  bool          // some of those are missing there
+	touched    footprint.Touches // by the commits since the base of shown
+	unwatched  bool              // some of those are missing there
 
 	newReceipts bool      // some have come since the view last had all
 	unasked     allowance // of receipts; see UnaskedRate

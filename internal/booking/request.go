@@ -61,8 +61,8 @@ type Request struct {
 	AtIncident           bool               // Book, Amend: a need may have no other place than the incident's; see LacksPlace
 	Describes            bool               // Put: it replaces the resource's attributes
 	Removes              bool               // PutIncident, PutLimit: only the name or the id counts
-	Registration         *state.Incident    // PutIncident
-	Limit                *state.Limit       // PutLimit
+	Registration         *register.Incident // PutIncident
+	Limit                *register.Limit    // PutLimit
 	Resource             schema.Resource    // Put; Move uses ID and At, and OutOfService only ID
 	Sighted              uint32             // Move: when the unit was seen there, in seconds since 1970, or zero
 	Window               schema.Window      // OutOfService

@@ -87,7 +87,7 @@ type listed struct {
 }
 
 func listOf(r state.Reader, f state.Filter, now schema.Minute) (all []listed) {
-	for _, c := range r.Changes(f, now, state.Cursor{}, MarksMax).Changes {
+	for _, c := range r.Changes(f, now, paging.Cursor{}, MarksMax).Changes {
 		mark := changes.AckTokenOf(&c, 0)
 		c.Answers, c.Head = nil, 0
 		all = append(all, listed{c, mark})

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/footprint"
 	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
@@ -293,19 +294,19 @@ func TestABookOfAFilledRequestIsDecidedAgainWhenItsRivalEnds(t *testing.T) {
 	s.write(s, "a:9", wants("X60-120").numbered(""))
 	s.write(s, "a:1", wants("A60-120").numbered("a:9"))
 	view := s.Overlay()
-	footprint := func(id string, r Request) *state.Footprint {
+	traced := func(id string, r Request) *state.Footprint {
 		view.Undo(0)
 		view.BeginTrace()
 		s.tentatively(view, id, r)
 		return view.EndTrace()
 	}
-	var drift state.Drift
-	book := footprint("a:2", wants("B60-120").numbered("a:9"))
+	var drift footprint.Drift
+	book := traced("a:2", wants("B60-120").numbered("a:9"))
 	view.Undo(0)
-	equal(t, "spared while nothing has changed", drift.Spares(view, book), true)
-	drift.AddStep(footprint("a:3", ending("a:1", ana)))
+	equal(t, "spared while nothing has changed", view.IsSpared(book, &drift), true)
+	drift.AddStep(&traced("a:3", ending("a:1", ana)).Step)
 	view.Undo(0)
-	equal(t, "spared after the cancel", drift.Spares(view, book), false)
+	equal(t, "spared after the cancel", view.IsSpared(book, &drift), false)
 }
 
 func TestAWithdrawalBringsAForgottenRowBackWithItsChange(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"encoding/pem"
 	"flag"
-	"fmt"
 	"io"
 	"os"
 	"slices"

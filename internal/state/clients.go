@@ -103,7 +103,7 @@ func (t *Tables) TurnedAway(id, by string) uint64 {
 
 // TurnedAway implements Reader.
 func (o *Overlay) TurnedAway(id, by string) uint64 {
-	o.reads.key(o.findKey(id))
+	o.reads.Key(o.findKey(id))
 	if commit := o.base.TurnedAway(id, by); commit != 0 || len(o.turnedAway) == 0 {
 		return commit
 	}
@@ -118,7 +118,7 @@ func (o *Overlay) noteTurnedAway(c *change, at Known) {
 		o.turnedAway = map[uint64]uint64{}
 	}
 	k := authoredID(c.id, turnedAwayAs(&c.Result))
-	o.writes.key(c.key)
+	o.writes.Key(c.key)
 	o.turnedAway[k] = at.Place()
 	o.onUndo(func() { delete(o.turnedAway, k) })
 }

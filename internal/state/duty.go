@@ -17,7 +17,7 @@ func (v *view) LimitsOn(limits []*register.Limit, resource string) []*register.L
 	if !ok {
 		return limits
 	}
-	v.reads.service(n)
+	v.reads.Service(n)
 	m := v.fleet.Member(n)
 	for _, l := range v.register.Limits() {
 		if l.Binds(m.KindKey, v.names.tagLists.Keys(m.TagList)) {

@@ -13,7 +13,7 @@ import (
 // of every other write that is about it.
 
 func (t *Tables) noteEdit(booking ids.Key, commit uint64) {
-	t.writes.key(booking)
+	t.writes.Key(booking)
 	t.edits.Append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), commit<<32|uint64(booking)), t.ledger.Policy)
 }
 

@@ -20,12 +20,12 @@ type extraKey struct {
 func (t *Tables) extra(kind ledger.PartKind, k ids.Key) string { return t.ledger.Part(k, kind) }
 
 func (t *Tables) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
-	t.writes.key(k)
+	t.writes.Key(k)
 	t.ledger.SetPart(k, kind, row)
 }
 
 func (o *Overlay) extra(kind ledger.PartKind, k ids.Key) string {
-	o.reads.key(k)
+	o.reads.Key(k)
 	if row, ok := o.extras[extraKey{kind, k}]; ok {
 		return row
 	}

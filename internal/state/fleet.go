@@ -24,7 +24,7 @@ func (v *view) putResourceAt(n fleet.Number, has bool, r *schema.Resource, id, b
 	old := &noMember
 	if has {
 		old = v.fleet.Member(n)
-		v.reads.place(n)
+		v.reads.Place(n)
 		v.sum -= old.Sum
 	}
 	m := fleet.NewMember(r, old, v.names.tagLists)

@@ -89,7 +89,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 
 	if l.Store(s.key, e); u.booking != "" {
 		l.StoreNew(s.own, &own)
-		f.writes.key(s.own)
+		f.writes.Key(s.own)
 		f.noteEdit(s.key, commit)
 	}
 	if l.Close(); status == schema.StatusActive && (u.tail.Request != "" || !rowIsCounted(&s.Commit.Shape)) && fleet.EndOf(u.grants) > f.season.Before {
@@ -255,7 +255,7 @@ func (f *follower) applyPut(s *followStep, commit uint64) bool {
 	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)
 	u, n := &f.usual, f.meanings.resources[s.Target].number-1
 	u.id, u.by, e.ID = mem.Frozen(f.ids), f.by(s), f.fleet.Member(n).ID
-	f.writes.key(s.own)
+	f.writes.Key(s.own)
 	f.ledger.StoreNew(s.own, &ledger.Record{Order: uint32(commit), Bits: ledger.Known})
 	if f.putResourceAt(n, true, e, u.id, u.by); s.Parts&schema.ByPlan != 0 {
 		f.recordOrder(schema.Target{Table: schema.ResourceTable, ID: e.ID}, u.by, u.id, s.Parts, f.from.LinesOf(s.Commit))

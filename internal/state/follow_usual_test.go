@@ -9,7 +9,7 @@ import (
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
-	"emberline/internal/state/ids"
+	"emberline/internal/state/footprint"
 	"emberline/internal/state/spill"
 )
 
@@ -22,7 +22,7 @@ func TestTheShortCutAgreesOnDrawnResults(t *testing.T) {
 		long.follower().longWay = true
 		for _, s := range []*Tables{short, long} {
 			s.SetSpilling(spill.Policy{Eager: seed%2 == 0})
-			s.names.hasLanes, s.writes = seed%3 == 0, new(Touches)
+			s.names.hasLanes, s.writes = seed%3 == 0, new(footprint.Touches)
 			commit(t, s, put("A"))
 			commit(t, s, put("B"))
 			s.Activity([]string{"ana", "bo"}, Activity{}) // which begins an index
@@ -126,14 +126,7 @@ func (d *drawer) notice(row *schema.Effect) schema.Effect {
 
 // portray also has what the tables have noted as changed since the last time, in which each of two ways may repeat itself.
 func (d *drawer) portray(s *Tables, settled bool) (all []any) {
-	touched := map[string]bool{}
-	for _, t := range s.writes.list {
-		if t.kind == ofKey {
-			touched[s.names.ids.ID(ids.Key(t.number))] = true
-		} else if t.kind != ofName {
-			touched[fmt.Sprint(t)] = true
-		}
-	}
+	touched := s.writes.Describe(s.names.ids)
 	all = append(all, touched, s.Sum(), s.Resources("", 9), s.Activity([]string{"ana", "bo"}, Activity{}).Owners, len(s.clients))
 	for _, id := range d.ids {
 		k, r := s.find(id)

@@ -87,7 +87,7 @@ func (t *Tables) ownSlots() iter.Seq2[fleet.Number, schema.Window] {
 }
 
 func (o *Overlay) holder(k ids.Key) ledger.Record {
-	o.reads.key(k)
+	o.reads.Key(k)
 	if v := o.version(k); v != nil {
 		return o.asHolder(v)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
+	"emberline/internal/state/footprint"
 	"emberline/internal/state/intern"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/paging"
@@ -20,16 +21,13 @@ type Lane struct {
 	opened uint32 // the number of the last round that it has taken part in
 	at     int    // the write at hand, in the round
 
-	kept Guess // the memory of those that it has returned in this round
+	kept footprint.Guesses // the memory of those that it has returned in this round
 }
 
 // A Guess is what deciding one write in a Lane has read. The zero Guess never holds.
 type Guess struct {
-	touches         []touch
-	areas           []area
-	unknown         []string // ids that had no key
-	chain           Chain
-	known, numbered bool // the latter as in a Footprint
+	reads    footprint.Guess
+	numbered bool // as in a Footprint
 }
 
 // mayChange comes before a read changes the tables or their names.
@@ -50,27 +48,25 @@ func (l *Lane) Open(r *Round) {
 		l.taken = taken.Index{}
 	}
 	l.round, l.opened = r, r.number
-	l.kept = Guess{touches: l.kept.touches[:0], areas: l.kept.areas[:0], unknown: l.kept.unknown[:0]}
+	l.kept.Reset()
 	l.reset()
 }
 
 // reset keeps what searches have learned of the tables.
 func (l *Lane) reset() {
 	l.taken.Forget(l.granted)
-	isTaken := l.taken
+	learned := l.taken
 	l.Reset()
-	l.taken, l.tentative = isTaken, false
+	l.taken, l.tentative = learned, false
 }
 
 // Begin comes before the ith write of the round is decided. If that is the first of its chain, the lane forgets what it has supposed.
-func (l *Lane) Begin(i int, chain Chain, first bool) {
+func (l *Lane) Begin(i int, chain footprint.Chain, first bool) {
 	if first && l.undo.len() > 0 {
 		l.reset()
 	}
-	t := &l.tracing
-	t.reads.Clear()
-	t.areas, t.passed, t.unknown, t.reads.chain = t.areas[:0], t.passed[:0], t.unknown[:0], chain
-	l.at, l.reads = i, &t.reads
+	l.tracing.Begin(chain)
+	l.at, l.reads = i, &l.tracing.Reads
 }
 
 // Suppose comes after Begin, and applies the guessed result of the chain's previous write, which is the ith of the round.
@@ -91,18 +87,7 @@ func (l *Lane) Suppose(i int, id, result string) bool {
 }
 
 // End comes after the write has been decided. The guess is good until the lane's next round.
-func (l *Lane) End() Guess {
-	t := &l.tracing
-	if t.reads.everything || t.size() >= footprintMax || len(t.passed) > 0 {
-		return Guess{}
-	}
-	return Guess{keep(&l.kept.touches, t.reads.list), keep(&l.kept.areas, t.areas), keep(&l.kept.unknown, t.unknown), t.reads.chain, true, l.names.numbered}
-}
-
-func keep[T any](all *[]T, more []T) []T {
-	*all = append(*all, more...)
-	return (*all)[len(*all)-len(more):]
-}
+func (l *Lane) End() Guess { return Guess{l.tracing.Guess(&l.kept), l.names.numbered} }
 
 // The rest are the answers in which an Overlay differs from the tables, or that no footprint covers.
 
@@ -117,15 +102,11 @@ func (l *Lane) foresee(resource string) (at geo.Point, ok bool) {
 	}
 	for _, m := range slices.Backward(l.round.moves) {
 		if m.resource == n && m.write < l.at {
-			l.reads.add(touch{kind: ofForeseen, number: uint32(n), Window: asWindow(m.to)})
+			l.reads.Foreseen(n, m.to)
 			return m.to, true
 		}
 	}
 	return at, false
-}
-
-func asWindow(p geo.Point) schema.Window {
-	return schema.Window{Start: schema.Minute(p.Lat), End: schema.Minute(p.Lon)}
 }
 
 // Resource implements Reader.
@@ -164,14 +145,14 @@ func (l *Lane) Head() uint64 { return l.round.first + uint64(l.at) - 1 }
 
 // Sum implements Reader.
 func (l *Lane) Sum() uint64 {
-	l.reads.all()
+	l.reads.All()
 	return l.sum
 }
 
 // IsForeign implements Reader.
 func (l *Lane) IsForeign(id, by string) bool {
 	if l.tables.clients.isFree(id) { // any write may be the first under it
-		l.reads.all()
+		l.reads.All()
 	}
 	return l.tables.IsForeign(id, by)
 }
@@ -181,8 +162,8 @@ func (l *Lane) ShutsOut(via schema.Credential) bool { return l.tables.ShutsOut(v
 
 // History implements Reader.
 func (l *Lane) History(id string) []uint64 {
-	if l.reads.key(l.findKey(id)); l.undo.len() > 0 {
-		l.reads.all() // an overlay lists no edits
+	if l.reads.Key(l.findKey(id)); l.undo.len() > 0 {
+		l.reads.All() // an overlay lists no edits
 	}
 	return l.tables.History(id)
 }

@@ -201,7 +201,7 @@ func (v *view) settleOrder(target schema.Target) {
 		}
 	case schema.ResourceTable:
 		if n, ok := t.fleet.Find(target.ID); ok {
-			if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
+			if v.reads.Place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
 				t.names.mayChange()
 				t.settle(n)
 			}

@@ -23,7 +23,7 @@ func (v *view) outageOf(slots []fleet.Slot) (sum fleet.Outage) {
 // eachOutage gives f each outage with its service window, or with nil if it is of the whole resource.
 func (v *view) eachOutage(slots []fleet.Slot, f func(fleet.Outage, *schema.ServiceWindow)) {
 	for _, g := range slots {
-		v.reads.place(g.Resource)
+		v.reads.Place(g.Resource)
 		m := v.fleet.Member(g.Resource)
 		if !m.InService {
 			f(fleet.Outage{Hash: m.Outage.Hash, By: m.Outage.By, Tentative: m.Tentative}, nil)

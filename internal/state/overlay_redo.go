@@ -43,7 +43,7 @@ const (
 // logChange notes a change that the step at hand is making.
 func (o *Overlay) logChange(c rowChange, released, granted []fleet.Slot) {
 	if log := &o.tracing.redo; o.writes != nil {
-		o.writes.booking(c.key, released, granted)
+		o.writes.Booking(c.key, released, granted)
 		c.released, c.granted = uint8(len(released)), uint8(len(granted))
 		log.rows, log.grants = append(log.rows, c), append(append(log.grants, released...), granted...)
 	}

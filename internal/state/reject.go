@@ -17,7 +17,7 @@ func (o *Overlay) TryApply(stream, seq uint64, id, result string) bool {
 // ApplyOrReject is Apply for a result that may be faulty. It returns the result that it has carried out.
 func (o *Overlay) ApplyOrReject(stream, seq uint64, id, result string) string {
 	if !o.TryApply(stream, seq, id, result) {
-		o.reads.all()
+		o.reads.All()
 		result = schema.WithoutEffects(result)
 		o.Apply(stream, seq, id, result)
 	}

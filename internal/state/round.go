@@ -1,14 +1,11 @@
 package state
 
 import (
-	"slices"
-
-	"emberline/internal/mem/prefetch"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state/fleet"
-	"emberline/internal/state/ids"
+	"emberline/internal/state/footprint"
 )
 
 // A Round is some consecutive writes whose results the primary guesses at on several cores, all against the same tables.
@@ -24,7 +21,7 @@ type Round struct {
 	number uint32
 	first  uint64            // the commit of the first write
 	writes []schema.Position // in order
-	drift  Drift             // what the tables have changed since Begin
+	drift  footprint.Drift   // what the tables have changed since Begin
 
 	moves  []move              // in order
 	moving [movingWords]uint64 // has a bit for the resource of each
@@ -55,18 +52,10 @@ type Intent struct {
 	To       geo.Point
 }
 
-// A Chain tells those of one round apart. Zero is for a write that is alone, or whose guess has not held.
-type Chain uint16
-
 // Begin starts a round of n writes, which are to be the next commits of t.
 // It does the work that reading t, or supposing some of those, would otherwise do.
 func (r *Round) Begin(t *Tables, n int, write func(i int) Intent) {
-	r.freed, r.freedUnknown, t.writes = r.freed[:0], r.tables == nil || r.drift.everything, nil
-	for _, c := range r.drift.list {
-		if c.kind == ofFreed {
-			r.freed = append(r.freed, fleet.Slot{Window: c.Window, Resource: fleet.Number(c.number)})
-		}
-	}
+	r.freed, r.freedUnknown, t.writes = r.drift.AppendFreed(r.freed[:0]), r.tables == nil || r.drift.IsEverywhere(), nil
 	t.indexed, t.names.index = listIndex{}, listIndex{} // or else overlays would add to it
 	t.fleet.FollowMoves()
 	t.editIndex(len(t.edits.Places()))
@@ -118,29 +107,21 @@ func (r *Round) Close(result func(i int) (id, result string)) {
 // Holds reports whether the write of a guess would read the same if it were decided next. That takes for
 // granted that the guesses before it in its chain have been applied.
 func (r *Round) Holds(g *Guess) bool {
-	t := r.tables
-	changed := func(id string) bool {
-		k := t.names.ids.Find(id)
-		return k != ids.None && r.drift.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
-	}
-	return g.known && g.numbered == t.names.numbered && r.drift.misses(&t.view, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
+	return g.numbered == r.tables.names.numbered && r.drift.SparesGuess(&g.reads, (*presentState)(&r.tables.view))
 }
 
 // IsSpent reports whether no further guess can hold, as after a new hold or a service window.
-func (r *Round) IsSpent() bool { return r.drift.everything }
+func (r *Round) IsSpent() bool { return r.drift.IsEverywhere() }
 
 // Expect fetches a guess from the cache of the core that has made it.
-func (r *Round) Expect(g *Guess) {
-	prefetch.List(&r.follower.ahead, g.touches)
-	prefetch.List(&r.follower.ahead, g.areas)
-}
+func (r *Round) Expect(g *Guess) { g.reads.Fetch(&r.follower.ahead) }
 
 // Apply is Tables.Apply for the ith result, if that is known to be right. All the writes before it must have been applied, in either way.
-func (r *Round) Apply(i int, chain Chain) error {
+func (r *Round) Apply(i int, chain footprint.Chain) error {
 	f := &r.follower
-	r.drift.chain = chain
+	r.drift.SetChain(chain)
 	err := f.apply(i, r.first+uint64(i))
-	r.drift.chain = 0
+	r.drift.SetChain(0)
 	f.notePassed()
 	return err
 }

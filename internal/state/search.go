@@ -98,7 +98,7 @@ func (v *view) Search(q Query) *Search {
 	if q.Near != nil {
 		s.centre = q.Near.Vector()
 	} else if n, ok := v.fleet.Find(q.Around); ok {
-		v.reads.place(n)
+		v.reads.Place(n)
 		s.centre = v.fleet.Member(n).Vector
 	} else {
 		return s

@@ -137,7 +137,7 @@ func (t *Tables) applyText(commit uint64, at schema.Position, id, result string)
 
 // applyOne carries out the result of one id.
 func (t *Tables) applyOne(c *change) error {
-	t.writes.key(c.key)
+	t.writes.Key(c.key)
 	t.ledger.Open(c.key, c.booking)
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
@@ -209,7 +209,7 @@ func (t *Tables) appendClaims(claims []calendar.Claim, n fleet.Number, w schema.
 }
 
 func (t *Tables) setRecord(k ids.Key, r ledger.Record) {
-	t.writes.key(k)
+	t.writes.Key(k)
 	t.ledger.Set(k, r)
 }
 
@@ -220,7 +220,7 @@ func (t *Tables) setBooking(k ids.Key, r ledger.Record, released, granted []flee
 
 // moveClaims is setBooking for an entry that has been loaded.
 func (t *Tables) moveClaims(e *ledger.Entry, k ids.Key, r ledger.Record, released, granted []fleet.Slot) {
-	t.writes.booking(k, released, granted)
+	t.writes.Booking(k, released, granted)
 	t.noteBooking(k, e.Owner, r.Owner, released, granted)
 	for _, g := range released {
 		if t.calendars[g.Resource].Remove(g.Start); g.Resource == t.gap.resource {
@@ -239,7 +239,7 @@ func (t *Tables) moveClaims(e *ledger.Entry, k ids.Key, r ledger.Record, release
 }
 
 func (t *Tables) putMember(m *fleet.Member) {
-	if t.writes.put(t.fleet, m); t.fleet.Put(m) == nil {
+	if t.writes.Put(t.fleet, m); t.fleet.Put(m) == nil {
 		t.calendars = append(t.calendars, calendar.Calendar{})
 	}
 }

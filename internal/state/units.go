@@ -9,7 +9,7 @@ import (
 
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
 func (v *view) Units(incident, kind string, w schema.Window, limit int) (units, looked int) {
-	v.reads.all()
+	v.reads.All()
 	incident, kind = names.LabelKey(incident), fold.Key(kind)
 	matches := map[names.Owner]bool{}
 	var claims []calendar.Claim

@@ -17,7 +17,7 @@ import (
 // placeOf returns the zero Point for a resource that is not in the fleet.
 func (v *view) placeOf(resource string) (at geo.Point) {
 	if n, ok := v.fleet.Find(resource); ok {
-		v.reads.place(n)
+		v.reads.Place(n)
 		at = v.fleet.Member(n).At
 	}
 	return at

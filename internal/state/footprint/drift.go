@@ -1,4 +1,4 @@
-package state
+package footprint
 
 import (
 	"slices"
@@ -14,6 +14,17 @@ import (
 type Drift struct {
 	Touches
 	index *driftIndex
+}
+
+// A State is the one in which the next step would be made.
+type State interface {
+	Fleet() *fleet.Fleet
+	// Key returns that of an id, or ids.None.
+	Key(id string) ids.Key
+	// IsFree reports whether no booking but self has a claim on a resource during w.
+	IsFree(n fleet.Number, w schema.Window, self ids.Key) bool
+	// Passed returns the Seq of the last write of a stream that has been applied.
+	Passed(stream uint64) uint64
 }
 
 // A driftIndex finds the first so many touches of a Drift. Those of one key or resource are in one bucket.
@@ -47,7 +58,7 @@ func (d *Drift) Add(ts *Touches) {
 func (d *Drift) IsEverywhere() bool { return d.everything }
 
 // AddStep adds a step that only one of the two states has.
-func (d *Drift) AddStep(f *Footprint) {
+func (d *Drift) AddStep(f *Step) {
 	d.everything = d.everything || !f.knowsWrites
 	for _, t := range f.touches[f.reads:] {
 		if t.kind == ofSlot {
@@ -58,7 +69,7 @@ func (d *Drift) AddStep(f *Footprint) {
 }
 
 // AddRepeat adds a step that has been decided again, with the same result. Its rows may rest on others that differ.
-func (d *Drift) AddRepeat(was, is *Footprint) {
+func (d *Drift) AddRepeat(was, is *Step) {
 	if !was.knowsWrites || !is.knowsWrites || !slices.Equal(was.touches[was.reads:], is.touches[is.reads:]) {
 		d.AddStep(was)
 		d.AddStep(is)
@@ -86,30 +97,49 @@ func (d *Drift) Clear() {
 	d.Touches.Clear()
 }
 
-// Spares reports whether a step with this footprint would read the same if it were made next in o.
-func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
-	return f.knowsReads && f.knowsWrites && f.numbered == o.names.numbered && d.misses(&o.view, f.touches[:f.reads], f.areas) &&
-		!slices.ContainsFunc(f.passed, func(p schema.Position) bool { return o.Passed(p.Stream) != p.Seq })
+// Spares reports whether a step would read the same if it were made next.
+func (d *Drift) Spares(f *Step, now State) bool {
+	return f.knowsReads && f.knowsWrites && d.misses(now, f.touches[:f.reads], f.areas) &&
+		!slices.ContainsFunc(f.passed, func(p schema.Position) bool { return now.Passed(p.Stream) != p.Seq })
+}
+
+// SparesGuess is Spares for a guess. It takes for granted that the guesses before that in its chain have been applied.
+func (d *Drift) SparesGuess(g *Guess, now State) bool {
+	changed := func(id string) bool {
+		k := now.Key(id)
+		return k != ids.None && d.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
+	}
+	return g.known && d.misses(now, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
+}
+
+// AppendFreed appends the slots that have been given up, unless the drift IsEverywhere.
+func (d *Drift) AppendFreed(slots []fleet.Slot) []fleet.Slot {
+	for _, t := range d.list {
+		if t.kind == ofFreed {
+			slots = append(slots, fleet.Slot{Window: t.Window, Resource: fleet.Number(t.number)})
+		}
+	}
+	return slots
 }
 
 // misses reports whether the drift is clear of some reads and searches.
-func (d *Drift) misses(v *view, reads []touch, areas []area) bool {
+func (d *Drift) misses(now State, reads []touch, areas []Area) bool {
 	if d.everything {
 		return false
 	}
 	if d.index == nil {
 		d.index = new(driftIndex)
 	}
-	x := d.index
+	x, members := d.index, now.Fleet()
 	for _, t := range d.list[len(x.earlier):] {
-		x.add(v.fleet, t)
+		x.add(members, t)
 	}
 	for _, t := range reads {
-		if d.has(t) || t.kind == ofForeseen && asWindow(v.fleet.Member(fleet.Number(t.number)).At) != t.Window {
+		if d.has(t) || t.kind == ofForeseen && asWindow(members.Member(fleet.Number(t.number)).At) != t.Window {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(areas, func(a area) bool { return x.opens(v, &a) })
+	return !slices.ContainsFunc(areas, func(a Area) bool { return x.opens(now, &a) })
 }
 
 func (t touch) bucket() uint32 {
@@ -178,14 +208,15 @@ func mayMatch(slots []touch, w schema.Window, matches func(touch) bool) bool {
 }
 
 // opens reports whether a search might find another candidate in an area: one that has moved there, or has been freed there.
-func (x *driftIndex) opens(v *view, a *area) bool {
+func (x *driftIndex) opens(now State, a *Area) bool {
+	members := now.Fleet()
 	for _, to := range x.moved {
-		if len(x.moved) > driftScanMax || a.has(to.Vector) && a.wouldYield(v, to.Resource) {
+		if len(x.moved) > driftScanMax || a.has(to.Vector) && a.wouldYield(now, to.Resource) {
 			return true
 		}
 	}
 	freed := func(s touch) bool {
-		return a.chain.isBlindTo(s.chain) && a.has(v.fleet.Member(fleet.Number(s.number)).Vector) && a.wouldYield(v, fleet.Number(s.number))
+		return a.chain.isBlindTo(s.chain) && a.has(members.Member(fleet.Number(s.number)).Vector) && a.wouldYield(now, fleet.Number(s.number))
 	}
 	for period := range periodsOf(a.Window) {
 		if mayMatch(x.freed[period], a.Window, freed) {
@@ -195,9 +226,9 @@ func (x *driftIndex) opens(v *view, a *area) bool {
 	return mayMatch(x.long, a.Window, freed)
 }
 
-func (a *area) has(v geo.Vector) bool { return a.centre.DistanceTo(v) <= a.reach }
+func (a *Area) has(v geo.Vector) bool { return a.Centre.DistanceTo(v) <= a.Reach }
 
 // wouldYield reports false if a search would pass over a resource wherever that was.
-func (a *area) wouldYield(v *view, n fleet.Number) bool {
-	return v.fleet.Member(n).KindKey == a.kind && (a.others || v.rows.claimant(n, a.Window, a.self) == ids.None)
+func (a *Area) wouldYield(now State, n fleet.Number) bool {
+	return now.Fleet().Member(n).KindKey == a.Kind && (a.Others || now.IsFree(n, a.Window, a.Self))
 }
