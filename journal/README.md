@@ -64,6 +64,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [log-of-results](log-of-results.md): a commit is its result; segments, retries and batches.
 - [four-rules](four-rules.md): one overlay, verified progress, sending at once, and gaps; turns at the primary.
 - [one-write-path](one-write-path.md): one function takes a write from its arrival to its answer, for the node and the simulation alike.
+- [splitting-replica](splitting-replica.md): which parts of a replica have packages, the words that were renamed, and what was not worth deleting.
 - [time-of-a-commit](time-of-a-commit.md): a median of clocks, for a few bytes in ten minutes.
 - [known-clock-errors](known-clock-errors.md): a neighbour whose clock is wrong as before bears ours out.
 - [time-of-a-write](time-of-a-write.md): agreed time flows down, and raw clocks flow up.

@@ -75,7 +75,7 @@ func (c *camp) timed(f func()) {
 	}
 }
 
-// paceRebase follows replica/rebase.go.
+// paceRebase follows package replica/rebase.
 func (c *camp) paceRebase() {
 	if c.CatchUp(); !c.Stale() {
 		c.restingSince = c.now
