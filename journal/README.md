@@ -280,6 +280,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [which-answer-was-heard](which-answer-was-heard.md): a copy records a declared retry and a wait, so that the timesheet need not guess.
 - [three-alarms](three-alarms.md): a missed change, a silent stream and an unlisted request, provoked again without their records.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
+- [long-runs-that-go-on](long-runs-that-go-on.md): why long fault runs stood still, and how an overload looked like a fault.
 - [where-the-time-goes](where-the-time-goes.md): 58 camps on 64 machines, phase by phase beside the limit, and why the last were last.
 - [the-last-returns](the-last-returns.md): the mass returns of 0.4.0, and a trace of where urgent bookings, commits and the offices wait in one.
 - [the-stand-in-rig](the-stand-in-rig.md): a mass return at real voters on one machine, and their rate in turns with older code.

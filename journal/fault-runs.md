@@ -503,4 +503,19 @@ The wait then fed itself. The load went on, each voter saved every write, and a 
 We first put the stall down to that. **The next run showed that slow starts are not its cause.** At b0c5348d, with 1,000 writes a second and seed 5412, commits stopped in the 21st second, again after a voter had been removed. A start then took under a second, and the two voters were once linked for 34 s on end without electing anybody.
 They were [waiting for the camps](one-record-for-a-voter.md), as two offices must once both have crashed, and the faults never left the camps alone for long enough. So three of the last four long runs have spent most of their time in that one state, and say little about any other.
 
-`torture` removes a voter before it starts the successor, which [the guide](../docs/operations.md) tells operators not to do. A long run should also replace voters in the guide's order. That changes the test's workload, so we have not done it in passing.
+`torture` removes a voter before it starts the successor, which [the guide](../docs/operations.md) tells operators not to do. [It now forces an election instead](long-runs-that-go-on.md).
+
+That run at b0c5348d was the twelfth, and was fenced. It settled once its faults had ended, but **its verdict was lost before anybody read it,** so it counts for nothing.
+
+### The runs of the release
+
+[long-runs-that-go-on](long-runs-that-go-on.md) says what they found, and why their rate is low. All were `--fenced`, on ten of 32 cores at a high priority, while the machine's load was 30 to 100. The runs that provoked an overload are in that entry.
+
+| commit | run | operations | faults | without commits | acknowledged | excused | settled in | the links needed | violations |
+|-|-|-|-|-|-|-|-|-|-|
+| 7dbed3d3 | 10 min at 1,000, seed 6101 | 1,140,142 | 341 | 89% | 873,632 | 248 | 70.0 s | 47.5 s | **1 of P7** |
+| the same, with the first force | 10 min at 1,000, seed 6102 | | | 80% | | | | | stopped after six minutes, unjudged |
+| about 5175daf7 | 15 min at 300, seed 6103 | 799,884 | 509 | 63% | 621,909 | 226 | 14.8 s | 4.8 s | 0 |
+
+The first had stood still for five minutes, so 265,000 writes waited at the voters beside 576,000 in the camps. The primary took 15 s over the former, and 47 s more over the rest, on cores that were over 90% busy.
+We did not measure whether the links or the primary set that pace.
