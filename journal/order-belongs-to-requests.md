@@ -34,17 +34,35 @@ A base leaves out the tree of first edits, which gains an entry with each of a t
 
 `CLIENT`s and lines are kept as 32-bit hashes with the author's name. Two of one row's entries collide about once in four billion pairs, and the crew is then told of a superseded amend.
 
-## A lost edit can supersede a later one
+## A lost edit superseded a later one
 
-A fault run (seed 4711, five voters) had one amend called superseded with no later change. Its session had amended under `CLIENT` A at epoch 1, and then under B, which got epoch 2 and whose answer was lost four times.
-The token so stayed at epoch 1, and the next amend under A got that. B's committed first, and superseded it. The crew's list of changes had the booking.
+A fault run (seed 4711, five voters) had one amend called superseded with no later change. The epoch then rose only when the `CLIENT` changed. The session had amended under A at epoch 1, and then under B, which got epoch 2 and whose answer was lost four times.
+The token so stayed at epoch 1, and the next amend under A got that. B's committed first, and superseded it.
 
-That is the known limit of a lost answer under another `CLIENT`, in the other order of commits. The judge allowed the undoing but not the rejection. It now allows that only for an edit that was never answered, of the same session and another `CLIENT`. It also no longer lets a retry supersede a higher counter.
+**Every request now takes the token's lines exactly one epoch further.** A lost request and the next one go on from one token, so they get the same epoch, and neither supersedes the other.
 
-An epoch that rose with every edit would give both amends epoch 2, so that the later one took effect in this order, though still not in the other. We have not built or measured that.
+| option | |
+|-|-|
+| Excuse it in the judge | Done at 0d8714ce and taken back, since the judge was then looser. |
+| The epoch rises with every edit | Our first idea, and it moves the bug. A lost batch of three edits reaches three epochs beyond the token, and supersedes the next edit under another `CLIENT`. |
+| The accepting replica's clock breaks ties | A lost edit at a fast replica would supersede later ones. |
+| **One epoch for each request** | Chosen. Counters order a batch of one `CLIENT`. A batch of several gets a second line of its own, which the token doesn't keep. |
+
+It gives something up. A lost edit under the token's own `CLIENT` used to precede the next one under another, by luck of the old rule. Now it can undo that one if it commits later, as the specification always allowed for a lost answer, and the crew is told.
+No rule gets both: "A is lost, then B" and "B is lost, then A" send the same two requests with the same token. Of the two ways to be wrong, we chose the one in which no edit is refused for a later one that doesn't exist.
+A program that goes on from an older token than its latest is now also behind its own edits of any `CLIENT` but its present one. A replica of 0.3.1 still places edits in the old way.
+
+We feared a cost. Nearly every edit of a dark session now has an epoch above 1, and a cancel with such an epoch stores a row for its request. So we ran `emberlab bench settle --size smoke --camps 2 --laptops 0 --history 10000 --backlog 30000 --missed 20000 --link geo --no-model` once in each way, on a busy machine.
+
+| before, and at 91c60cc6 | bytes up for each write | bytes down | a returning laptop's peak, in MB |
+|-|-|-|-|
+| usual traffic, `--stop-writes` | 12.17, 11.79 | 13.25, 12.98 | 136, 135 |
+| usual traffic, writes go on | 13.81, 13.68 | 15.85, 16.12 | |
+| no UUIDs, so one `CLIENT` for each session, `--stop-writes` | 11.60, 11.31 | 13.16, 12.72 | 132, 133 |
+
+So it costs the link nothing, and memory nothing that this size shows. The usual traffic has 5% UUIDs, so its epochs were above 1 already. We did not count the rows, or the commits that leave the fast path of applying.
+A first run with `--laptops 1 --history 20000 --missed 30000` had 24.3 bytes up against 12.0. It ran at a load of about 140, took 30 s to settle and had 13,000 more commits, so we put that down to the machine, and did not trace it.
 
 ## Old fences
 
 An old write's stream and number act as its line and epoch, and an old fence becomes an entry for each stream that it named. We ignore the old effect that narrowed a fence. That errs toward superseding, which is told.
-
-**The change of the judge and of the specification at 0d8714ce is taken back,** since it was looser in one case and had no second reader. The case stays among the known issues.

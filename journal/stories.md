@@ -2,7 +2,7 @@
 
 **Decision.** The timesheet and the list of requests are held to four properties on random stories, played on real replicas. The judge knows only what each crew was answered or had read, and what the office showed. It was written without reading the timesheet's code.
 
-**Figure.** At 325ebca4, of 50,000 fresh stories, 235 have a difference (0.47%), and in 9 no limit explains it. **So the goal of under 0.5% is narrowly met, and that of no such story is missed.** On 0.3.1 it is 7.95% and 7.59%.
+**Figure.** At d88f53c1, of 50,000 fresh stories, 174 have a difference (0.35%), and in one no limit explains it. **So the goal of under 0.5% is met, and that of no such story is missed by one.** On 0.3.1 it is 7.95% and 7.59%.
 
 **We would undo** it if the real replicas made the test too slow or unsteady to run on every change. It would then move into the simulation, and lose HTTP and the export command.
 
@@ -107,6 +107,30 @@ Those 50,000 then had two faults and 224 differences (0.45%). Both faults were a
 The first 16,000 of those had 66 differences after that fix, and 68 before it. One was a new fault, 6006302, which is [since mended](which-answer-was-heard.md). A log written by hand shows it with and without the fix, so chance in the timing had hidden it.
 
 A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 104. We did not add one after seeing the figure.
+
+## The stopping rule at 0.4.0
+
+Each run has 50,000 stories, and took 7 to 9 minutes and about 1,500 processor-seconds with 14 clusters at a time. The judge was the same in all.
+
+| program | first seed | with a difference | `pending` | two answers | fast laptop | dark crew | faults |
+|-|-|-|-|-|-|-|-|
+| 7dbed3d3 | 7,000,000 | 201 (0.40%) | 86 | 101 | 7 | 4 | 3 |
+| with [retries and waits in the log](which-answer-was-heard.md) | the same | 149 (0.30%) | 86 | 57 | 0 | 4 | 2 |
+| 6347e1d5 | 8,000,000 | 157 (0.31%) | 90 | 60 | 0 | 4 | 3 |
+| d88f53c1 | 9,000,000 | 174 (0.35%) | 114 | 58 | 0 | 2 | 1 |
+
+Whether a camp goes by its fast laptop depends on the load, so that column's fall is no gain of ours. The limit of two answers is the seventh, which the study's table lacks.
+
+| fault | | |
+|-|-|-|
+| 7033590, 7044787, 7033797 | The order of two copies was guessed, or an acknowledged label ignored. | [Mended](which-answer-was-heard.md). |
+| 8019393 | A crew read the tentative fallback of a dispatcher's `pending` book. The commit cut off its first hours, which were then in neither column. | Mended: they are listed. |
+| 8039597 | A dispatcher's edit, which the crew had acknowledged, ended the crew's own later word when it committed. | Mended. |
+| 7005984 | Dispatch diverted the booking of a crew in a dark camp, and the hours are listed. | A limit. The judge misses it since the crew's last act was a read. |
+| 8029951 | Dispatch released a booking whose crew had an extension waiting in a dark camp, and the hour is listed. | We take it for the same limit. The judge misses it since the crew had left that camp. |
+| 9012239 | A crew asked again under the id of a dispatcher's book that the primary had yet to get. That is refused as `no_rights`, and not listed. | [Open](../docs/known-issues.md#needless-refusals), and so at 7dbed3d3 too. To list it would give a request's row to a crew that had only guessed another's next id. |
+
+We did not teach the judge those two limits, since that could only make it looser. So a run of 50,000 will mostly still fail by a story or two.
 
 ## Where the judge was wrong
 

@@ -62,6 +62,9 @@ The check had first taken over 200 s, since the model searched from every former
 
 ## What is left
 
+A booking forgets the `near` of the search that filled it (place-1). After a divert, the need is sought from the incident or the unit. The primary could read the book from its log, but a camp's tentative divert and the page's *Replace* could not.
+They need the place in the booking's row, which is a new effect, and so a rules level. We left that, since a registered incident gives the same result.
+
 A ticket doesn't carry the place. Release 0.3.1 refuses a ticket with an attribute that it doesn't know, and a retry that gets 400 is worse. So a retry at a replica that lacks the first copy measures from where that replica has the unit.
 The next rules level should add it to the ticket.
 
