@@ -64,7 +64,6 @@ func (c *revokeFindCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-// search returns the authors that have the wanted name, or wrote at the wanted machine. Those that have not written have no replica.
 func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) (authors []client.Author, err error) {
 	known, err := knownAt(ctx, d, c.Identity, 0)
 	if err != nil {
@@ -72,24 +71,31 @@ func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) 
 	} else if known.searched == "" {
 		fmt.Fprintln(os.Stderr, "Only a voter's log says which tokens were used where. Give --url of one to search it.")
 	}
-	for a := range known.authors {
-		if token := known.tokens[a.Token]; a.Replica == "" && !token.LastWrite.IsZero() {
+	if authors = known.authorsOf(c.Wanted, keys); len(authors) > 0 {
+		known.tellOfUnseen()
+	}
+	return authors, nil
+}
+
+// authorsOf returns the authors that have the wanted name, or wrote at the wanted machine. Those that have not written have no replica.
+func (t *targets) authorsOf(wanted string, keys []client.Key) (authors []client.Author) {
+	for a := range t.authors {
+		if token := t.tokens[a.Token]; a.Replica == "" && !token.LastWrite.IsZero() {
 			continue
 		} else if a.Replica == "" {
 			a.Rights, a.Issued = token.Rights, token.Issued
 		}
-		there := a.Replica != "" && (a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica }))
-		if there || isCalled(a.Name, c.Wanted) {
+		listed := a.Replica != "" && slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica })
+		if a.Token == "" && (listed || a.Replica == "") { // all that it can show is a key
+			continue
+		} else if listed || a.Replica == wanted || isCalled(a.Name, wanted) {
 			authors = append(authors, a)
 		}
 	}
 	slices.SortFunc(authors, func(a, b client.Author) int {
 		return cmp.Or(a.Issued.Compare(b.Issued), cmp.Compare(a.Token, b.Token), cmp.Compare(a.Replica, b.Replica))
 	})
-	if len(authors) > 0 {
-		known.tellOfUnseen()
-	}
-	return authors, nil
+	return authors
 }
 
 func (f found) rows() (rows [][]string) {
@@ -106,6 +112,10 @@ func (f found) rows() (rows [][]string) {
 		rows = append(rows, []string{k.Role, k.Name, "key " + k.Key, remark})
 	}
 	for _, a := range f.Authors {
+		if a.Token == "" {
+			rows = append(rows, []string{"machine", a.Name, "key " + a.Replica, "wrote without a token, as for a hold"})
+			continue
+		}
 		remark := "issued here"
 		if a.Replica != "" {
 			remark = "wrote at the replica with key " + a.Replica

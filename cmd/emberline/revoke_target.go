@@ -23,8 +23,8 @@ type targets struct {
 	sites    []string     // all that it has heard of
 	keys     []client.Key // without a key for a machine that it has only heard of
 	voters   []client.Voter
-	authors  map[client.Author]bool
-	tokens   map[string]knownToken // by id
+	authors  map[client.Author]bool // one without a token is a machine itself, and its Issued means nothing
+	tokens   map[string]knownToken  // by id
 	owners   []string
 	machine  string                                     // whose keys the command has
 	searched string                                     // which tokens the log has shown, in words; empty away from a voter
@@ -163,7 +163,7 @@ func (t *targets) checkUnmetKey(key string, force bool) error {
 func (t *targets) lastTokenAt(k client.Key) (last time.Time) {
 	if _, site, isLaptop := strings.Cut(k.Name, "@"); isLaptop && site != t.site {
 		for a := range t.authors {
-			if a.Replica == k.Key && a.Name == k.Name && a.Issued.After(last) {
+			if a.Token != "" && a.Replica == k.Key && a.Name == k.Name && a.Issued.After(last) {
 				last = a.Issued
 			}
 		}
@@ -175,7 +175,7 @@ func (t *targets) lastTokenAt(k client.Key) (last time.Time) {
 func (t *targets) holderOf(token string, force bool) (string, error) {
 	isKey := slices.ContainsFunc(t.keys, func(k client.Key) bool { return k.Key == token })
 	for a := range t.authors {
-		if a.Token == token {
+		if a.Token == token && token != "" {
 			return a.Name, nil
 		}
 		isKey = isKey || a.Replica == token

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"math"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -50,5 +52,34 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 		if c.refusal == "" && (err != nil || got != c.chosen) || !strings.Contains(fmt.Sprint(err), c.refusal) {
 			t.Errorf("%q gives %q, %v; want %q, %q", c.typed, got, err, c.chosen, c.refusal)
 		}
+	}
+}
+
+// A laptop writes for a hold in its own name, with no token, and dates that as late as can be.
+func TestAMachinesOwnWritesShowNoToken(t *testing.T) {
+	const key, unmet, token = "00000000000000a1", "00000000000000a2", "00000000000000b1"
+	laptop, joined := client.Key{Name: "e41@ridge", Role: "laptop", Key: key}, time.Date(2027, 8, 1, 14, 5, 0, 0, time.UTC)
+	itself := func(key string) client.Author {
+		return client.Author{Name: laptop.Name, Rights: "admin", Replica: key, Issued: time.Unix(math.MaxUint32, 0)}
+	}
+	known := targets{site: "office", authors: map[client.Author]bool{itself(key): true, itself(unmet): true}}
+	if last := known.lastTokenAt(laptop); !last.IsZero() {
+		t.Errorf("a laptop that has used no token has one from %v", last)
+	}
+	known.authors[client.Author{Name: laptop.Name, Rights: "crew", Token: token, Replica: key, Issued: joined}] = true
+	if last := known.lastTokenAt(laptop); !last.Equal(joined) {
+		t.Errorf("the laptop's last token is from %v; want %v", last, joined)
+	}
+	if holder, err := known.holderOf("", false); err == nil {
+		t.Errorf("a blank id is a token of %s", holder)
+	}
+	want := [][]string{
+		{"laptop", laptop.Name, "key " + key, ""},
+		{"crew", laptop.Name, "token " + token, "wrote at the replica with key " + key},
+		{"machine", laptop.Name, "key " + unmet, "wrote without a token, as for a hold"},
+	}
+	keys := []client.Key{laptop}
+	if got := (found{keys, known.authorsOf("e41", keys)}).rows(); !reflect.DeepEqual(got, want) {
+		t.Errorf("revoke find lists %q; want %q", got, want)
 	}
 }
