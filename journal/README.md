@@ -169,7 +169,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [no-step-walks-all-links](no-step-walks-all-links.md): which links a voter looks at after a step, and what still grows with the sites.
 - [sharing-the-sites](sharing-the-sites.md): how sites leave a slow voter, and why the voters decide who moves.
 - [a-thousand-sites](a-thousand-sites.md): handshakes that pushed each other out, a log that crowded out the commit group, and what a site costs.
-- [a-thousand-real-trucks](a-thousand-real-trucks.md): one run on many machines, and the uplink that stood idle in it.
+- [a-thousand-real-trucks](a-thousand-real-trucks.md): two runs on many machines, and the uplink that stood idle in the first.
 - [rows-between-voters](rows-between-voters.md): proposals go as columns only while a link is the limit.
 - [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
 - [replies](replies.md): a camp's own results, coded against its requests.

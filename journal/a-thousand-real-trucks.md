@@ -1,5 +1,8 @@
 # A thousand real lone replicas
 
+**Figure.** In [the second run](#the-second-run), a thousand trucks had everything 87 s after their return, and final results again 3.0 s after the primary was killed. Their own results took 35 s where the target is 30, and a final result took 2.1 s at p99 where it is 1.
+The sections before that one are of the first run.
+
 ## The question for more machines
 
 Twelve cores are full at 40 to 60 real lone replicas, so one machine can run a thousand only as [stand-ins](a-thousand-sites.md), which apply nothing and have no clients.
@@ -65,3 +68,27 @@ The harness asks each voter for its status 50 times a second. With 1,000 trucks 
 ## What a second run would answer
 
 Whether even queues bring everything within 137 s, and what a truck's p99 is when the generator keeps up. It should have samples from the start, and uplinks of 500 Mbit/s, since at 300 the live log alone nearly fills what is left after a loss.
+
+## The second run
+
+It ran once, at c5a3bec4 with both mends, as `bench trucks --size full --quick --seed 9410`. The model found all 1.6 million commits right.
+The trucks shared 39 machines of 8 cores, 50 ms from the offices. Each machine had one link of 25 times `leo`'s rates, so no truck was capped by itself. A cut also parted the trucks of one machine. Each office's uplink had 500 Mbit/s, behind a queue of 50 ms.
+
+Before the run we kept every core busy for 10 s, and left out one machine that lost 26% of that time to its host. The voters and the generator lost under 1%. **That foretold nothing:** in the run two voters lost 2 to 4.5 of their 8 cores for long spells.
+
+| | first run, at 300 Mbit/s | second, at 500 | target |
+|-|-|-|-|
+| A final result at a truck, typically and at p99 | 0.37, 7.9 s | 0.29, **2.1 s** | 1 s |
+| The primary is killed: until all have finals again | 12.2 s | 3.0 s | 5 s |
+| All return: own results, of half and of the last | not recorded; 18.2 s | 11.5; **35.3 s** | 30 s |
+| Everything, of half and of the last | 116; 284 s | 49.6; 87.1 s | |
+| That over what the three uplinks need | 2.7 | **1.33** | 1.3 |
+
+The voters sent 12.25 GB in the return, with the live log, the commit group's traffic and the packets' heads. That is 65 s of three uplinks. The first run's floor was reckoned from what the live log left, so the last row compares only roughly.
+
+- **The queues stayed even.** Two uplinks carried 425 Mbit/s on average. The third carried 272, since its voter lost 2.5 cores on average, lagged twice, and sent next to nothing for 16 s. It then got its part back, which it had not in the first run.
+- **Own results came later than in the first run.** The voters committed 30,000 to 55,000 a second for 14 s, and then about 10,000. By then two uplinks were near their cap, and the starved voter lost touch with the primary about a dozen times. A final result at an office took 0.9 s typically and 7.9 s at p99. We can't tell from one run how much of that is the cap and how much the host.
+- **The post changed hands three times in the return,** once to the starved voter, 2.6 s after that had sent its sites away for lagging. A voter is judged by the time that a commit takes it, and one that has just shed its sites is quick.
+- **The generator kept up,** and was 4 ms late at p99 on one core. So the first run's 7.9 s did not recur. The 2.1 s are the voters': the offices' own p99 was the same. In that half-minute the hosts withheld 0.4, 2.4 and 1.8 cores on average, and the primary handed over once for being slow. In the 10 s after the kill the p99 was 1.6 s. The median truck took 0.06 cores and 122 MB.
+
+The order to kill reached the machines 3 s late, but the voter and the benchmark both acted on it within 25 ms of each other.
