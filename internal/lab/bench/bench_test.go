@@ -3,10 +3,13 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +59,22 @@ func TestEveryOfficeClientHasAHomeInAnotherOffice(t *testing.T) {
 		if homes := homesOf(r, voters); homes[0] != r || !slices.ContainsFunc(homes[:], func(home *replica) bool { return home.Site != r.Site }) {
 			t.Errorf("the clients of voter %d can't outlive its office", i+1)
 		}
+	}
+}
+
+func TestARunWaitsOutAHandover(t *testing.T) {
+	var asked atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		var status client.Status
+		if asked.Add(1) > 2 {
+			status.Primary = "voter-1"
+		}
+		json.NewEncoder(w).Encode(status)
+	}))
+	defer server.Close()
+	voter := &replica{Replica: cluster.Replica{Name: "voter-1", Role: "voter"}, api: client.New(client.Config{URLs: []string{server.URL}})}
+	if primary, err := (&harness{replicas: []*replica{voter}, started: time.Now()}).primary(t.Context()); primary != voter {
+		t.Errorf("it finds no primary: %v", err)
 	}
 }
 

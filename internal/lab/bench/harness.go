@@ -221,13 +221,18 @@ func (h *harness) restoreLinks() error {
 	return errors.Join(h.shape(office, h.offices()...), h.shape(h.link, h.camps...))
 }
 
-func (h *harness) primary(ctx context.Context) (*replica, error) {
-	for _, voter := range h.voters() {
-		if status, err := voter.api.Status(ctx); err == nil && status.Primary == voter.Name {
-			return voter, nil
+// primary waits out an election. One may come at any time, since a slow primary hands over by itself.
+func (h *harness) primary(ctx context.Context) (primary *replica, err error) {
+	err = h.await(ctx, "a primary", closePoll, func() error {
+		for _, voter := range h.voters() {
+			if status, err := voter.api.Status(ctx); err == nil && status.Primary == voter.Name {
+				primary = voter
+				return nil
+			}
 		}
-	}
-	return nil, errors.New("no voter says that it is the primary")
+		return errors.New("no voter says that it is the primary")
+	})
+	return primary, err
 }
 
 func (h *harness) kill(victims ...*replica) error {

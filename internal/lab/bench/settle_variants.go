@@ -110,10 +110,7 @@ func (s *absenceRun) awaitFault(ctx context.Context) (primary *replica, err erro
 	if err := sleep(ctx, due-time.Second-s.now()); err != nil {
 		return nil, err
 	}
-	err = s.await(ctx, "a primary", closePoll, func() (err error) {
-		primary, err = s.primary(ctx)
-		return err
-	})
+	primary, err = s.primary(ctx)
 	return primary, errors.Join(err, sleep(ctx, due-s.now()))
 }
 
