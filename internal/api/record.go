@@ -50,7 +50,7 @@ func (rd *reader) keepIndexed(ctx context.Context, role string) {
 			if head = view.Head(); role != trust.Voter && head > last+usual {
 				return
 			}
-			if began := time.Now(); !view.IndexWants(rd.now()) || role == trust.Voter && !view.IndexEdits() {
+			if began := time.Now(); !view.IndexShortages(rd.now()) || role == trust.Voter && !view.IndexEdits() {
 				pause = 9 * time.Since(began)
 			}
 		})

@@ -14,7 +14,7 @@ import (
 
 // One core can't decide a mass return fast enough, and the order of its writes is given. So lanes guess at the results of
 // the next thousand, all against the same tables, and the draft then applies each guess unless an earlier write has changed
-// what it read. It decides the rest itself. This file hands out that work; state/round.go tells whether a guess holds.
+// what it read. It decides the rest itself. This file hands out that work; state/lane_round.go tells whether a guess holds.
 // journal/deciding-on-several-cores.md and journal/rounds-of-a-whole-batch.md have the figures.
 
 // Lanes say how a draft shares its work among cores. With the zero value it decides every write by itself.

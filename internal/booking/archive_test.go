@@ -745,7 +745,7 @@ func TestACampListsAPendingEditWithoutATimeAsLongAsAVoterDoes(t *testing.T) {
 
 // A view takes any waiting write under a committed id for a duplicate, and a camp that has forgotten the id sees the conflict.
 func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
-	id := "b" + schema.OwnerMark + ben.Name + ":1"
+	id := "b" + schema.OwnerSeparator + ben.Name + ":1"
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, id, asking("", "C", "C").from(ben))
@@ -758,7 +758,7 @@ func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) 
 }
 
 func TestACancelUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
-	id := "b" + schema.OwnerMark + ben.Name + ":1"
+	id := "b" + schema.OwnerSeparator + ben.Name + ":1"
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "X", "rejected"))
 	s.write(s, id, asking("", "C", "C").from(ben))

@@ -93,7 +93,7 @@ func BenchmarkGrowingRecord(b *testing.B) {
 			began, longest := time.Now(), time.Duration(0)
 			for done := false; !done; {
 				slice := time.Now()
-				done = p.IndexWants(1) && p.IndexEdits()
+				done = p.IndexShortages(1) && p.IndexEdits()
 				longest = max(longest, time.Since(slice))
 			}
 			indexing := time.Since(began)

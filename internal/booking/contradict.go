@@ -49,9 +49,9 @@ func (r *Request) couldNotLeave(e schema.Effect) bool {
 	switch {
 	case editsRow(&e) && e.Booking == "":
 		return r.Op != Book || e.Crew != r.Crew || e.Incident != r.Incident || !r.couldNumber(e.Request)
-	case e.Kind == schema.PutWant && len(e.Want.Asked) > 0:
+	case e.Kind == schema.PutShortage && len(e.Shortage.Asked) > 0:
 		same := func(a, b schema.Slot) bool { return a.Window == b.Window && fold.Same(a.Resource, b.Resource) }
-		return !slices.EqualFunc(e.Want.Asked, r.asked(), same)
+		return !slices.EqualFunc(e.Shortage.Asked, r.asked(), same)
 	}
 	return false
 }

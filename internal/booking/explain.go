@@ -33,7 +33,7 @@ func Explain(r state.Reader, id string, req *Request, res *schema.Result) string
 	if req != nil && req.Uncoverable {
 		plain := *req
 		plain.Uncoverable = false
-		why := "it is not covered, since anybody could take its id: use ids like CLIENT" + schema.OwnerMark + req.By.Name + ":1"
+		why := "it is not covered, since anybody could take its id: use ids like CLIENT" + schema.OwnerSeparator + req.By.Name + ":1"
 		return strings.TrimPrefix(Explain(r, id, &plain, res)+"; "+why, "; ")
 	}
 	if why := breachWords[res.Breach()]; why != "" {

@@ -27,7 +27,7 @@ func (e requestEdit) editPart(cause schema.Cause) (changed bool) {
 	if had {
 		q := requestOf(e.r, &earlier)
 		if changed = q.Booking == earlier.ID && q.IsOpen(e.r.Season().Before); changed {
-			needs := NeedsOf(&q.Want)
+			needs := NeedsOf(&q.Shortage)
 			switch own := req.By.Name == earlier.Owner || req.By.Name == earlier.By; {
 			case req.Op == Release:
 				needs = needsBefore(needs, req.changesFrom(e.r.Season().Before))
@@ -36,7 +36,7 @@ func (e requestEdit) editPart(cause schema.Cause) (changed bool) {
 			default: // its author may not know of the part
 				needs = unmet(needs, booking.Slots, nil)
 			}
-			setLocated(&q.Want, needs)
+			setLocated(&q.Shortage, needs)
 			e.putRequest(q)
 		}
 	}
@@ -72,8 +72,8 @@ func (e requestEdit) leavePart(cause schema.Cause) bool {
 	last := len(res.Effects) - 1
 	res.Effects = slices.Insert(res.Effects[:last], 0, res.Effects[last]) // a result's last row is the one that it is about
 
-	q := schema.RequestRow{Number: row.ID, Labels: row.Labels, Want: schema.Want{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
-	setLocated(&q.Want, needs)
+	q := schema.RequestRow{Number: row.ID, Labels: row.Labels, Shortage: schema.Shortage{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
+	setLocated(&q.Shortage, needs)
 	e.putRequest(q)
 	return true
 }

@@ -18,7 +18,7 @@ func TestADivertedRequestKeepsThePlaceThatItsSearchNamed(t *testing.T) {
 	f.do("hq:1", takingFrom("a:1", "B60-120"), "booked B60-120")
 	listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
 	var symptom error
-	if at := NeedsOf(&listed[0].Want)[0].Place; at != named {
+	if at := NeedsOf(&listed[0].Shortage)[0].Place; at != named {
 		symptom = fmt.Errorf("the next unit is sought from %v, and not from %v", at, named)
 	}
 	knownbug.Stands(t, "place-1", symptom)

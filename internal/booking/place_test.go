@@ -73,7 +73,7 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 		f.Helper()
 		for _, tables := range []*state.Tables{f.Tables, throughCheckpoint(f.T, f.Tables), f.baseAt(1)} {
 			page, _ := tables.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
-			equal(f.T, "the place", NeedsOf(&page[0].Want)[0].Place, want)
+			equal(f.T, "the place", NeedsOf(&page[0].Shortage)[0].Place, want)
 		}
 	}
 	for name, story := range map[string]func(f *fire) geo.Point{

@@ -62,7 +62,7 @@ func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
 	for i, u := range requests {
 		incident := view.Incident(u.Incident)
 		s.standings, s.ranked = append(s.standings, incident.Standing()), s.ranked || incident.Standing() < register.PriorityMax
-		for _, n := range booking.NeedsOf(&u.Want) {
+		for _, n := range booking.NeedsOf(&u.Shortage) {
 			if n.Resource == "" && n.Else[0].Near == nil && incident != nil {
 				n.Else[0].Near = new(incident.At)
 			}

@@ -263,8 +263,8 @@ func appendItems(items []Item, common Item, id, result string) []Item {
 func askedIn(res *schema.Result) []schema.Slot {
 	for i := range res.Effects {
 		switch e := &res.Effects[i]; {
-		case e.Kind == schema.PutWant:
-			return e.Want.Asked
+		case e.Kind == schema.PutShortage:
+			return e.Shortage.Asked
 		case e.Kind == schema.PutRequest && len(e.RequestRow.Asked) > 0:
 			return e.RequestRow.Asked
 		}

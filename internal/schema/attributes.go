@@ -11,7 +11,7 @@ const (
 	tagLabels     = 7 // of an amend that has given new labels to a booking with worked time
 	tagKeepsSlots = 8 // of a write whose slots are those of a booking that has ended
 	// Release 0.3.1 has used 10.
-	TagPlaces   = 12 // of a result with a PutWant
+	TagPlaces   = 12 // of a result with a PutShortage
 	tagRevision = 11 // of a committed result in which a mended rule had a say
 )
 
@@ -52,8 +52,10 @@ func (r *Result) SetSite(site string) {
 // Site returns what SetSite has recorded, if anything.
 func (r *Result) Site() string { return r.Attribute(tagSite) }
 
+// Attribute returns the value with a tag, or "".
 func (r *Result) Attribute(wanted uint8) string { return AttributeIn(r.Attributes, wanted) }
 
+// AttributeIn is Result.Attribute for encoded attributes.
 func AttributeIn(attributes string, wanted uint8) string {
 	for in := ReadRow(attributes); in.Rest() != ""; {
 		if tag, value := in.Byte(), in.Text(); tag == wanted {
@@ -71,7 +73,8 @@ func (r *Result) SetSighted(at uint32) {
 // SetBooking records which booking an edit is about, where no effect says so.
 func (r *Result) SetBooking(id string) { r.Attributes = WithAttribute(r.Attributes, TagBooking, id) }
 
-// SetPlaces records those of the result's PutWant.
+// SetPlaces records where the units of the result's PutShortage were. The effect has no places, which would cost every camp's
+// link their bytes. Mostly they are where its units are at that commit, and only otherwise does the result have them.
 func (r *Result) SetPlaces(places string) {
 	r.Attributes = WithAttribute(r.Attributes, TagPlaces, places)
 }

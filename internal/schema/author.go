@@ -138,8 +138,10 @@ func (c Credentials) of(name string) *Author {
 	return &Author{Name: name, Token: c.Token, Issued: c.Issued, Via: c.Via}
 }
 
+// AppendCredentials appends the row of an author who has these and no name.
 func AppendCredentials(b []byte, c Credentials) []byte { return AppendAuthor(b, c.of("")) }
 
+// Credentials reads what AppendCredentials wrote.
 func (in *RowReader) Credentials() Credentials {
 	var a Author
 	in.Author(&a)

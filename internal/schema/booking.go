@@ -42,10 +42,11 @@ type Row struct {
 	Slots   []Slot
 	// Made is the commit of its book, but only if that came before the last archive, so that a replica may have forgotten it.
 	Made uint32
-	// Request is the number that its book gave, if any; see requests.go.
+	// Request is the number that its book gave, if any; see request.go.
 	Request string
 }
 
+// These are the flags in the first byte of a booking's row.
 const (
 	RowChanged = 1 << (3 + iota) // the status is below these
 	RowKnown
@@ -53,6 +54,7 @@ const (
 	RowNumbered
 )
 
+// StatusFlags are the bits of a row's flags that have its Status.
 const StatusFlags = RowChanged - 1
 
 // RowFits reports whether a row can have these flags and so many slots.
@@ -62,6 +64,7 @@ func RowFits(flags byte, slots int) bool {
 		(status.HasEnded() || (status == StatusActive) == (slots > 0))
 }
 
+// HasEnded reports whether the booking has been cancelled or diverted.
 func (s Status) HasEnded() bool { return s == StatusCancelled || s == StatusDiverted }
 
 // IsDisplaced reports whether a result ahead of the log has taken all the slots of a booking that has not ended. Only
@@ -97,6 +100,7 @@ func (e *Effect) rowFlags() byte {
 		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, RowRare) | flagIf(e.Request != "", RowNumbered)
 }
 
+// SetRowFlags sets the fields that the first byte of a booking's row stands for.
 func (e *Effect) SetRowFlags(flags byte) {
 	e.Status, e.Changed, e.Known = Status(flags%RowChanged), flags&RowChanged != 0, flags&RowKnown != 0
 }

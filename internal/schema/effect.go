@@ -70,12 +70,12 @@ const PutBooking EffectKind = 22
 const PutNotice EffectKind = 23
 
 // Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
-// One without parts only gives its lines to a PutWant.
+// One without parts only gives its lines to a PutShortage.
 const Order EffectKind = 24
 
-// PutWant says what the request of a booking needs, or that it is withdrawn; see RequestRow.Hear. It uses Want.
+// PutShortage says what the request of a booking needs, or that it is withdrawn; see RequestRow.Hear. It uses Want.
 // From rules level 4 it is the short form of a PutRequest, for the usual cases.
-const PutWant EffectKind = 25
+const PutShortage EffectKind = 25
 
 // Step gives one step of a plan its result. It uses Of for the step's id, and Note for the encoded result.
 // A result that has one has no effect of another kind.
@@ -91,7 +91,7 @@ const KeepHold EffectKind = 40
 const (
 	PutIncident   EffectKind = 41 + iota // an empty row removes the incident
 	PutLimit                             // likewise
-	PutAttributes                        // see attributes.go
+	PutAttributes                        // see Attributes
 )
 
 // PutTelling replaces the last Telling of one name about a booking. It uses Of for the booking, and Note for the Telling's row.
@@ -104,7 +104,7 @@ const Probed EffectKind = 254
 
 // OnNotices reports whether an effect of this kind changes only what is known of owners and of the order of their edits.
 func (k EffectKind) OnNotices() bool {
-	return k == PutNotice || k == PutTelling || k == PutWant || k == PutRequest || k == Order || k == AddFence || PutOldNotices <= k && k <= Recall
+	return k == PutNotice || k == PutTelling || k == PutShortage || k == PutRequest || k == Order || k == AddFence || PutOldNotices <= k && k <= Recall
 }
 
 // An Effect is one change to the tables. Fields that its Kind doesn't use are not encoded.
@@ -130,7 +130,7 @@ type Effect struct {
 	Revocation           Revocation
 	Lines                []Line
 	Notice               Notice
-	Want                 Want
+	Shortage             Shortage
 	RequestRow           *RequestRow
 	Outages              []uint32
 	Fence                Fence
@@ -152,8 +152,8 @@ func (e *Effect) append(b []byte) []byte {
 		b = e.appendRow(b)
 	case PutNotice:
 		b = AppendOutages(e.Notice.Append(b), e.Outages)
-	case PutWant:
-		b = e.Want.Append(b)
+	case PutShortage:
+		b = e.Shortage.Append(b)
 	case PutRequest:
 		b = e.RequestRow.append(b)
 	case Order:
@@ -204,8 +204,8 @@ func (in *RowReader) Effect(e *Effect) bool {
 	case PutNotice:
 		in.Notice(&e.Notice)
 		e.Outages = in.Outages()
-	case PutWant:
-		in.Want(&e.Want)
+	case PutShortage:
+		in.Shortage(&e.Shortage)
 	case PutRequest:
 		e.RequestRow = in.requestRow()
 	case Order:

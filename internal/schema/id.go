@@ -49,13 +49,15 @@ func CountedBefore(first, second string) bool {
 	return ok && otherOK && client == otherClient && counter < otherCounter
 }
 
-// OwnerMark comes before that name, which can have neither an equals sign nor a colon.
-const OwnerMark = ".by="
+// Anybody can read a CLIENT in the log and count on from there. So our clients end theirs with the name whose it is.
+
+// OwnerSeparator comes before that name, which can have neither an equals sign nor a colon.
+const OwnerSeparator = ".by="
 
 // NamedOwner returns the name with which the CLIENT of an id ends, if any.
 func NamedOwner(id string) string {
 	client := id[:max(strings.LastIndexByte(id, ':'), 0)]
-	if i := strings.LastIndexByte(client, '='); i >= 0 && strings.HasSuffix(client[:i+1], OwnerMark) {
+	if i := strings.LastIndexByte(client, '='); i >= 0 && strings.HasSuffix(client[:i+1], OwnerSeparator) {
 		return client[i+1:]
 	}
 	return ""

@@ -104,7 +104,7 @@ const (
 	OutOfService // never in a notice: outages are found when somebody asks
 	Archived     // never in a notice: it stands for any kind, where the replica has forgotten the booking
 	Pending      // likewise, where the replica has yet to get the commits that decide
-	Refilled     // never in a notice: a loss whose request has another booking; see refilled.go
+	Refilled     // never in a notice: a loss whose request has another booking
 	ChangeKinds  = iota
 )
 
@@ -141,6 +141,7 @@ func (k ChangeKind) String() string {
 // IsChange reports whether there is anything to tell.
 func (k ChangeKind) IsChange() bool { return k > Early }
 
+// These are the flags in the first byte of an answer.
 const (
 	AnswerDoubtful = 1 << (2 + iota) // what it says is below these
 	AnswerOfBook                     // beside AnswerRequest it stands for Aside
@@ -298,6 +299,7 @@ func (a *Answer) absorb(earlier *Answer) {
 // Repeat notes that the answer's edit has been answered more than once. Its name may go by any answer that those have replaced.
 func (a *Answer) Repeat() { a.Doubtful, a.Until = true, MinuteMax }
 
+// IsRepeated reports whether Repeat has been called for the answer.
 func (a *Answer) IsRepeated() bool { return a.Doubtful && a.Until == MinuteMax }
 
 // OutagesMax is the most outages in a list. No write has room for more.

@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// The effects that only those results have.
+// Results of rules levels 1 and 2 are signed, and so stay in the log as they are. These are the effects that only they have.
+// Package state turns each into one of today's as it applies it.
 const (
 	// MakeBooking makes the write's id a booking that its author owns. It uses Slots, Crew, Incident and Note.
 	MakeBooking EffectKind = 0

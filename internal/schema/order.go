@@ -57,7 +57,7 @@ const (
 	LimitTable
 )
 
-// A OrderEntry has the highest numbers of one author's edits of some parts of a row, for one CLIENT and one line.
+// An OrderEntry has the highest numbers of one author's edits of some parts of a row, for one CLIENT and one line.
 // Those are hashed with the author's name, and are zero for an id without a counter and for no line.
 type OrderEntry struct {
 	Parts          Parts
@@ -74,6 +74,7 @@ func (in *RowReader) Lines(lines []Line) []Line {
 	return lines
 }
 
+// Append appends the row of l.
 func (l *OrderEntry) Append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.LittleEndian.AppendUint32(append(b, byte(l.Parts)), l.Client), l.Counter)
 	if b = binary.AppendUvarint(b, l.Epoch); l.Epoch != 0 {
@@ -82,6 +83,7 @@ func (l *OrderEntry) Append(b []byte) []byte {
 	return b
 }
 
+// OrderEntry reads what OrderEntry.Append wrote.
 func (in *RowReader) OrderEntry() OrderEntry {
 	l := OrderEntry{Parts: Parts(in.Byte()), Client: in.Fixed32(), Counter: in.Uint64(), Epoch: in.Uint64()}
 	if l.Epoch != 0 {
@@ -90,6 +92,7 @@ func (in *RowReader) OrderEntry() OrderEntry {
 	return l
 }
 
+// HashClient returns the Client and the Counter of an OrderEntry for an author's write. Both are zero if its id has no counter.
 func HashClient(by, id string) (client uint32, counter uint64) {
 	name, counter, counted := SplitID(id)
 	if !counted {
@@ -98,6 +101,7 @@ func HashClient(by, id string) (client uint32, counter uint64) {
 	return max(uint32(xxhash.Sum64(append(AppendText(make([]byte, 0, 128), by), name...))), 1), counter
 }
 
+// HashLine returns the Line of an OrderEntry for an author's line.
 func HashLine(by string, line uint64) uint32 {
 	return uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(AppendText(make([]byte, 0, 128), by), line)))
 }

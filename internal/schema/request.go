@@ -12,7 +12,7 @@ import (
 	"emberline/internal/schema/geo"
 )
 
-// requestPrefix starts the name of such a key. No id has a slash.
+// requestPrefix starts the name under which the tables file a request's number. No id has a slash.
 const requestPrefix = "request/"
 
 // AppendRequestName appends what all spellings of a request have in common.
@@ -30,24 +30,24 @@ func NumberKey(number string) string {
 
 // A covered book whose request another booking has filled stands too, as a double. It gets a marked number, so that
 // each number still has one booking.
-const doubleMark = " (double "
+const doubleSuffix = " (double "
 
 // Doubled returns the number of a request's nth double.
-func Doubled(number string, n int) string { return number + doubleMark + strconv.Itoa(n) + ")" }
+func Doubled(number string, n int) string { return number + doubleSuffix + strconv.Itoa(n) + ")" }
 
 // Undoubled returns a number without the mark of a double.
 func Undoubled(number string) string {
-	if i := strings.LastIndex(number, doubleMark); i > 0 {
-		if n, _ := strconv.Atoi(strings.TrimSuffix(number[i+len(doubleMark):], ")")); number == Doubled(number[:i], n) {
+	if i := strings.LastIndex(number, doubleSuffix); i > 0 {
+		if n, _ := strconv.Atoi(strings.TrimSuffix(number[i+len(doubleSuffix):], ")")); number == Doubled(number[:i], n) {
 			return Undoubled(number[:i])
 		}
 	}
 	return number
 }
 
-// A Want has the needs of a book that got nothing, or the slots that a divert has taken from a booking.
+// A Shortage is what a request lacks: the needs of a book that got nothing, or the slots that a divert has taken from a booking.
 // Most replicas never see a write's body, so the result repeats them.
-type Want struct {
+type Shortage struct {
 	Booking string // empty for the one that the result is about
 	Cause   Cause
 	Urgent  bool
@@ -66,6 +66,7 @@ func PresentPlaces(fleet interface {
 	}))
 }
 
+// AppendPlaces is PresentPlaces, given where each unit is.
 func AppendPlaces(b []byte, asked []Slot, placeOf func(resource string) geo.Point) []byte {
 	for _, s := range asked {
 		if s.Choice == 0 {
@@ -75,11 +76,13 @@ func AppendPlaces(b []byte, asked []Slot, placeOf func(resource string) geo.Poin
 	return b
 }
 
-func (w *Want) Append(b []byte) []byte {
+// Append appends the row of w, which must end the row or the text that it is in.
+func (w *Shortage) Append(b []byte) []byte {
 	return append(AppendSlots(AppendFlag(append(AppendText(b, w.Booking), byte(w.Cause)), w.Urgent), w.Asked), w.Searches...)
 }
 
-func (in *RowReader) Want(w *Want) {
+// Shortage reads what Shortage.Append wrote, to the end of the reader.
+func (in *RowReader) Shortage(w *Shortage) {
 	w.Booking, w.Cause, w.Urgent, w.Asked = in.Text(), Cause(in.Byte()), in.Count(1) == 1, in.Slots(w.Asked)
 	w.Searches, in.at = in.Rest(), len(in.row)
 }
@@ -93,9 +96,9 @@ func (in *RowReader) Want(w *Want) {
 type RequestRow struct {
 	Number string
 	Labels
-	Want // its Booking is the book under which it is listed
-	// Others has the wants of its other books, which end no later. Only results below rules level 4 leave any, and the next word drops them.
-	Others []Want
+	Shortage // its Booking is the book under which it is listed
+	// Others has the shortages of its other books, which end no later. Only results below rules level 4 leave any, and the next word drops them.
+	Others []Shortage
 	// MovedTo is set if the request has been given another incident or owner. It then has no need here.
 	MovedTo *Labels
 
@@ -248,7 +251,7 @@ func (q *RequestRow) AppendValue(b []byte) []byte {
 	for i := range q.Others {
 		b = AppendText(b, string(q.Others[i].Append(nil)))
 	}
-	return q.Want.Append(b)
+	return q.Shortage.Append(b)
 }
 
 // RequestValue reads what RequestRow.AppendValue wrote.
@@ -258,27 +261,27 @@ func (in *RowReader) RequestValue(q *RequestRow) {
 	}
 	q.Words = in.KeptWords(q.Words)
 	for range in.Count(othersMax) {
-		var other Want
+		var other Shortage
 		fields := ReadRow(in.Text())
-		fields.Want(&other)
+		fields.Shortage(&other)
 		in.Require(fields.Done())
 		q.Others = append(q.Others, other)
 	}
-	in.Want(&q.Want)
+	in.Shortage(&q.Shortage)
 }
 
-// Hear changes the row as a PutWant does, given the booking that it is about. Up to rules level 3 each book of a
-// request has a want of its own. The one that lasts longest is the row's need.
-func (q *RequestRow) Hear(w Want, about *Row, word Word) {
+// Hear changes the row as a PutShortage does, given the booking that it is about. Up to rules level 3 each book of a
+// request has a shortage of its own. The one that lasts longest is the row's need.
+func (q *RequestRow) Hear(w Shortage, about *Row, word Word) {
 	w.Booking = about.ID
-	ends := func(o Want) bool { return len(w.Asked) == 0 || len(o.Asked) == 0 || o.Booking == w.Booking }
-	if len(q.Others) == 0 && ends(q.Want) {
-		q.Want = w
+	ends := func(o Shortage) bool { return len(w.Asked) == 0 || len(o.Asked) == 0 || o.Booking == w.Booking }
+	if len(q.Others) == 0 && ends(q.Shortage) {
+		q.Shortage = w
 	} else {
-		wants := append(slices.DeleteFunc(append(slices.Clone(q.Others), q.Want), ends), w)
-		slices.SortStableFunc(wants, func(a, b Want) int { return cmp.Compare(EndOf(a.Asked), EndOf(b.Asked)) })
-		last := len(wants) - 1
-		q.Want, q.Others = wants[last], wants[max(last-othersMax, 0):last]
+		all := append(slices.DeleteFunc(append(slices.Clone(q.Others), q.Shortage), ends), w)
+		slices.SortStableFunc(all, func(a, b Shortage) int { return cmp.Compare(EndOf(a.Asked), EndOf(b.Asked)) })
+		last := len(all) - 1
+		q.Shortage, q.Others = all[last], all[max(last-othersMax, 0):last]
 	}
 	if q.MovedTo = nil; q.Booking == about.ID {
 		q.Labels = about.Labels

@@ -18,7 +18,7 @@ type Result struct {
 	// Given is set if the write's answer has replaced another, so that a revocation can find it.
 	Given   Credentials
 	Effects []Effect
-	// Old is set in a result of rules level 1 or 2, which has neither At nor Given; see upgrade.go.
+	// Old is set in a result of rules level 1 or 2, which has neither At nor Given; see old.go.
 	Old bool
 
 	// Attributes are the fields of later releases, as AppendAttribute wrote them.

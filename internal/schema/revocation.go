@@ -129,6 +129,7 @@ func (rs *Revocations) Bars(a *Author) (cause Cause) {
 	return cause
 }
 
+// BarsGiven returns the cause for which r covers those to whom an answer was given, or CauseNone.
 func (r *Revocation) BarsGiven(to Credentials, name string) Cause {
 	if to == (Credentials{}) {
 		return CauseNone

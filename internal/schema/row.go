@@ -10,6 +10,8 @@ import (
 	"emberline/internal/schema/geo"
 )
 
+// Results and requests travel as compact strings, called rows. Numbers are varints, and texts and lists follow their length.
+
 // AppendFlag appends a byte that Count(1) reads.
 func AppendFlag(b []byte, set bool) []byte {
 	if set {

@@ -134,3 +134,19 @@ func (v *view) rowOf(id string, k ids.Key, r ledger.Record) schema.Row {
 	}
 	return row
 }
+
+// nameSeparator joins the names of one owner. No name has a control character.
+const nameSeparator = "\n"
+
+// cancellers returns for whom an id that no write has yet is cancelled, after one more cancel.
+func cancellers(t *names.Owners, r ledger.Record, name string, ifOwn bool) names.Owner {
+	switch {
+	case !ifOwn:
+		return names.Anybody
+	case !r.Is(ledger.Cancelled):
+		return t.Intern(name)
+	case r.Owner == names.Anybody || slices.Contains(strings.Split(t.Name(r.Owner), nameSeparator), name):
+		return r.Owner
+	}
+	return t.Intern(t.Name(r.Owner) + nameSeparator + name)
+}

@@ -64,7 +64,7 @@ func transferTables(t *tape.Tape, s *Tables) {
 	tape.List(t, &s.deferred, t.Bytes)
 	t.Bytes(&s.names.lines.lines)
 	t.Flag(&s.names.numbered)
-	spill.Transfer(t, &s.wants, s.ledger.File)
+	spill.Transfer(t, &s.shortages, s.ledger.File)
 	spill.Transfer(t, &s.edits, s.ledger.File)
 	resources := uint32(s.fleet.Len())
 	tape.Word(t, &resources)

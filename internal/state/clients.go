@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/schema"
 	"emberline/internal/state/tape"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Anybody can read a CLIENT in the log and count on from there. So our clients end theirs with the name whose it is.

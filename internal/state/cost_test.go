@@ -177,7 +177,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 		{"bad-day", 1}: {0.001, 0.15, 0.23, 170, 78},
 	} {
 		h := newHistory(t, l.mix, l.lines, commits)
-		h.mustHave(l.lines, schema.PutNotice, schema.PutWant, schema.PutResource)
+		h.mustHave(l.lines, schema.PutNotice, schema.PutShortage, schema.PutResource)
 		blocks, tables := h.numbered(), state.New()
 		tables.SetSpilling(spill.Policy{File: &roomySpillFile{make([]byte, 0, 400*commits)}})
 		follow(t, tables, blocks[:warmUp])
@@ -212,7 +212,7 @@ func TestTheShortCutLeavesTheSameTables(t *testing.T) {
 				for _, e := range h.entries {
 					row, _ := s.Row(e.ID)
 					q := s.Request(e.ID, row.Labels)
-					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Want, append([]schema.KeptWord(nil), q.Words...)})
+					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Shortage, append([]schema.KeptWord(nil), q.Words...)})
 				}
 				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, paging.Cursor{}, 500).Changes)
 				archive := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.Archive, Before: 1}}}

@@ -1,19 +1,48 @@
-// Package state holds what writes have left behind: the fleet, its calendars, and what became
-// of every id. It knows a few kinds of Effect, and no operation. Package booking reads the
-// state and decides on a Result, and this package carries out that result's effects.
+// Package state holds what writes have left behind: the fleet, its calendars, and what became of every id.
+// Package booking reads it through a Reader and decides on a schema.Result. This package carries out that
+// result's effects. It knows no operation and runs no rule.
 //
-// Tables are the committed state. An Overlay holds tentative writes over them, and can undo
-// those. Each keeps rows in its own way, and everything else is written once for both: the
-// effects in effect.go, the queries in reader.go, and searches in search.go.
+// Tables are the committed state. An Overlay holds tentative writes over them, and can undo those. The two differ
+// only in how a row is found and replaced, which is the interface rows. Everything else is written once, on the
+// type view that both embed. Start with tables.go, effect.go and reader.go.
 //
-// There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
-// keeps a record for each key, fleet.go has the resources, and calendar.go has their claims.
-// follow.go applies commits from numbers, which numbered.go and dictionary.go define.
-// The few holds and service windows are plain rows, in hold.go and service.go.
-// What is left of writes that hold nothing goes out of memory; see ledger_spill.go.
-// A season ends in archive.go, and base.go has what is left of it.
+// The packages below this one each own one structure, and know nothing of tables or overlays:
 //
-// booking.go has the rows that results state, and order.go the order of one author's edits.
-// board.go keeps notices of what owners have been answered, from which changes.go lists what they may not know.
-// upgrade.go reads the results of earlier releases.
+//	ids        a dense key for the id of each write
+//	ledger     the row store, with an entry for each key
+//	fleet      the resources, by id, kind and position
+//	calendar   the claims on one resource
+//	taken      what searches have found taken
+//	names      numbers for owners, and for the sources of answers
+//	register   incidents and duty limits
+//	idfilter   the ids that an archive has left out
+//	footprint  what a write has read, and whether that has changed since
+//	spill      what is kept outside the heap
+//
+// They share intern (numbers for texts), paging (pages of lists) and tape (checkpoints).
+//
+// The files here go by their prefixes:
+//
+//	follow*    applying commits to the tables, a batch at a time
+//	overlay*   tentative writes, and undoing them
+//	early*     showing a result that has come ahead of the log
+//	lane*      deciding writes on several cores at the primary
+//	list*      the lists that clients read, and their indexes
+//	request*   requests, their numbers, and what they still lack
+//	order*     the order of one author's edits of a row
+//	upgrade*   results and bases of earlier releases
+//
+// The rest are named after the rows that they change, such as booking.go, notices.go and hold.go. A season ends
+// in archive.go, and base.go has what is left of it.
+//
+// Invariants:
+//
+//  1. The same results in the same order give the same answers and the same Sum at every replica. The numbers
+//     that stand for ids and names differ between replicas, and never show.
+//  2. No two bookings share a minute of a resource. Tables refuse a result that can't be true of them, and then
+//     nothing has changed.
+//  3. Tables, their forks and their overlays share memory, and even reads use scratch space. So all of them need
+//     one lock, except for a fork from Detach and the lanes of a Round.
+//  4. An overlay is good only until its tables change.
+//  5. Whatever the rules read must show in a Footprint.
 package state

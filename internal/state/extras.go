@@ -6,8 +6,8 @@ import (
 )
 
 // An extra is a part of an entry of which an overlay only keeps a copy. These have their own files:
-// Orders in order.go, Acknowledged in outage.go, Reaches in reach.go, Requests in requests.go,
-// Reports in sighting.go and told.go, Needs in request_row.go, and LostParts in lost_part.go.
+// Orders in order.go, Acknowledged in outage.go, Reaches in reach.go, Requests in request_number.go,
+// Reports in resource.go and told.go, Needs in request_row.go, and LostParts in request_lost_part.go.
 
 // extrasInBase are those that a base has among its records. Earlier releases read them.
 var extrasInBase = [...]ledger.PartKind{ledger.Orders, ledger.Acknowledged, ledger.Reaches, ledger.Requests, ledger.Reports}

@@ -22,7 +22,7 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	}
 	told := schema.Result{By: "ana", Given: schema.Credentials{Issued: 5}, Effects: []schema.Effect{edit(made, free), order, notice(made)}}
 	repeat := schema.Result{Outcome: schema.Duplicate, By: "ana", Effects: []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusActive, Slots: []schema.Slot{slot}}, notice("")}}
-	want := schema.Effect{Kind: schema.PutWant, Want: schema.Want{Cause: schema.CauseHeld, Asked: []schema.Slot{slot}}}
+	want := schema.Effect{Kind: schema.PutShortage, Shortage: schema.Shortage{Cause: schema.CauseHeld, Asked: []schema.Slot{slot}}}
 	refused := schema.Result{Outcome: schema.Rejected, By: "ana", Effects: []schema.Effect{{Kind: schema.PutBooking, Status: schema.StatusRefused, Changed: true, Request: "E-1"}, want}}
 	refused.SetPlaces("\x02\x04")
 	several := schema.Effect{Kind: schema.Order, Parts: 2, Lines: []schema.Line{{ID: 8, Epoch: 2}, {ID: 9, Epoch: 0}, {ID: 7, Epoch: 1}}}
@@ -60,8 +60,8 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	}
 	for _, result := range []string{
 		resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode(),
-		resultOf(edit(made), lost, several, schema.Effect{Kind: schema.PutWant}), resultOf(noted, lost, want), resultOf(put("A"), several),
-		resultOf(edit(made), order, schema.Effect{Kind: schema.PutWant}), refused.Encode(), resultOf(handedOver),
+		resultOf(edit(made), lost, several, schema.Effect{Kind: schema.PutShortage}), resultOf(noted, lost, want), resultOf(put("A"), several),
+		resultOf(edit(made), order, schema.Effect{Kind: schema.PutShortage}), refused.Encode(), resultOf(handedOver),
 		resultOf(numbered, want), resultOf(renumbered, order),
 	} {
 		for _, id := range []string{"w:4", made} {

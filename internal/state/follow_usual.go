@@ -10,7 +10,7 @@ import (
 	"emberline/internal/state/names"
 )
 
-// Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a want of that booking.
+// Nine commits in ten give a new id its record and change one booking's row, with at most an order, a notice and a shortage of that booking.
 // For those a follower goes from numbers straight to the booking's entry, past the forty calls that view.apply makes.
 // journal/applying-in-half-the-time.md has the figures.
 //
@@ -27,11 +27,11 @@ type usualCommit struct {
 	attributes      string
 	tail            schema.Effect // the row from its note on
 
-	hasOrder, hasWant bool
-	parts             schema.Parts
-	lines             []schema.Line
-	notice            packedNotice // without a row if there is none
-	want              schema.Want
+	hasOrder, hasShortage bool
+	parts                 schema.Parts
+	lines                 []schema.Line
+	notice                packedNotice // without a row if there is none
+	shortage              schema.Shortage
 
 	// Scratch space.
 	entry                ledger.Entry
@@ -83,7 +83,7 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		u.orders = appendDropped(u.orders[:0], e.Part(ledger.Orders))
 		e.SetPart(ledger.Orders, mem.Frozen(u.orders))
 	}
-	if e.SetPart(ledger.Requests, u.tail.Request); u.hasOrder || u.hasWant {
+	if e.SetPart(ledger.Requests, u.tail.Request); u.hasOrder || u.hasShortage {
 		f.addWord(s, e)
 	}
 
@@ -98,10 +98,10 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	if u.hasOrder {
 		f.recordOrder(schema.Target{Table: schema.BookingTable, ID: u.booking}, u.by, u.id, u.parts, u.lines)
 	}
-	if u.hasWant {
+	if u.hasShortage {
 		c := &f.current
 		c.Attributes = u.attributes
-		f.hearWant(c, or(u.booking, u.id), &u.want, schema.Word{By: u.by, ID: u.id, Lines: u.lines})
+		f.hearShortage(c, or(u.booking, u.id), &u.shortage, schema.Word{By: u.by, ID: u.id, Lines: u.lines})
 	}
 	f.noteClient(s)
 	return true
@@ -128,7 +128,7 @@ func (f *follower) loadUsual(k ids.Key, e *ledger.Entry) bool {
 	return true
 }
 
-// addWord puts the order and the want into the booking's entry if that is all which they change. Otherwise it leaves them for later.
+// addWord puts the order and the shortage into the booking's entry if that is all which they change. Otherwise it leaves them for later.
 func (f *follower) addWord(s *followStep, e *ledger.Entry) {
 	u := &f.usual
 	client, counter := f.clientHash(s), s.Counter
@@ -140,18 +140,18 @@ func (f *follower) addWord(s *followStep, e *ledger.Entry) {
 			e.SetPart(ledger.Orders, mem.Frozen(row))
 		}
 	}
-	if !u.hasWant || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
+	if !u.hasShortage || u.tail.Request != "" || u.tail.Maker != "" || u.tail.Noted != "" {
 		return
 	}
 	id, labels := or(u.booking, u.id), schema.Labels{Owner: u.by, Incident: f.from.Dictionary().Text(numbered.IncidentTerm, s.Incident)}
 	if (rowIsCounted(&s.Commit.Shape) || schema.NumberKey(id) == id) && f.namedHome(id, labels) == ids.None {
-		f.locate(&u.want, u.attributes)
-		if u.want.Cause == schema.CauseDiverted || u.booking == "" {
+		f.locate(&u.shortage, u.attributes)
+		if u.shortage.Cause == schema.CauseDiverted || u.booking == "" {
 			u.edit = u.edit[:0]
 		}
-		u.wanted, u.hasWant = appendFirstWant(u.wanted[:0], s.key, u.labels, u.edit, &u.want), false
-		if e.SetPart(ledger.Needs, mem.Frozen(u.wanted)); len(u.want.Asked) > 0 {
-			f.listWantOf(s.key, u.labels, &u.want)
+		u.wanted, u.hasShortage = appendFirstShortage(u.wanted[:0], s.key, u.labels, u.edit, &u.shortage), false
+		if e.SetPart(ledger.Needs, mem.Frozen(u.wanted)); len(u.shortage.Asked) > 0 {
+			f.listShortageOf(s.key, u.labels, &u.shortage)
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (f *follower) readUsual(s *followStep, commit uint64) bool {
 	} else {
 		u.labels = f.names.owners.Label(names.Labels{Labels: f.labelsOf(s), Maker: u.tail.Maker, Noted: u.tail.Noted})
 	}
-	u.hasOrder, u.hasWant, u.parts, u.lines, u.notice.row = s.Has(numbered.FormOrder), false, s.Parts, n.LinesOf(s.Commit), u.notice.row[:0]
+	u.hasOrder, u.hasShortage, u.parts, u.lines, u.notice.row = s.Has(numbered.FormOrder), false, s.Parts, n.LinesOf(s.Commit), u.notice.row[:0]
 	if s.Has(numbered.FormRest) || s.Effects != s.NumberedEffects() {
 		return f.readUsualRest(s) && u.parts&schema.ByPlan == 0
 	}
@@ -227,11 +227,11 @@ func (f *follower) readUsualRest(s *followStep) bool {
 		case kind == schema.Order && !u.hasOrder:
 			u.hasOrder, u.parts, u.spelled = true, schema.Parts(fields.Byte()), fields.Lines(u.spelled)
 			u.lines = u.spelled
-		case kind == schema.PutWant && !u.hasWant:
-			u.hasWant, fields = true, schema.ReadRow(in.Span(0, in.Offset())) // a want runs to the end of its reader
+		case kind == schema.PutShortage && !u.hasShortage:
+			u.hasShortage, fields = true, schema.ReadRow(in.Span(0, in.Offset())) // a shortage runs to the end of its reader
 			fields.Seek(in.Offset() - len(text))
-			fields.Want(&u.want)
-			fields.Require(u.want.Booking == "")
+			fields.Shortage(&u.shortage)
+			fields.Require(u.shortage.Booking == "")
 		default:
 			return false
 		}

@@ -97,7 +97,7 @@ func (d *drawer) next() (id, result string) {
 	for line := range expect.OneOf[uint64](rng, 0, 1, 1, 3, 20) {
 		order.Lines = append(order.Lines, schema.Line{ID: line, Epoch: rng.Uint64N(4)})
 	}
-	want := schema.Effect{Kind: schema.PutWant, Want: schema.Want{Cause: expect.OneOf(rng, schema.CauseNone, schema.CauseDiverted), Asked: d.slots(rng.IntN(2))}}
+	want := schema.Effect{Kind: schema.PutShortage, Shortage: schema.Shortage{Cause: expect.OneOf(rng, schema.CauseNone, schema.CauseDiverted), Asked: d.slots(rng.IntN(2))}}
 	for _, i := range rng.Perm(3)[:rng.IntN(4)] {
 		r.Effects = append(r.Effects, [...]schema.Effect{order, want, d.notice(&row)}[i])
 	}
@@ -134,7 +134,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 		q := s.Request(cmp.Or(row.Request, id), row.Labels)
 		rival, _ := s.Rival(&schema.Row{ID: "other", Labels: row.Labels, Request: cmp.Or(row.Request, id)}, true)
 		all = append(all, id, row, s.Standing(id), s.TakenBy(id), s.reach(k, r), s.LostPart(id), s.History(id), rival,
-			q.Labels, q.Want, append([]schema.KeptWord(nil), q.Words...), s.Notice(id, "ana"), s.Notice(id, "bo"))
+			q.Labels, q.Shortage, append([]schema.KeptWord(nil), q.Words...), s.Notice(id, "ana"), s.Notice(id, "bo"))
 		for h := range heads(s.notices(k)) {
 			all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 		}
@@ -145,7 +145,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 			}
 		}
 	}
-	for _, w := range s.openWants() {
+	for _, w := range s.openShortages() {
 		all = append(all, s.names.ids.ID(w.booking), w.fields)
 	}
 	s.writes.Clear()

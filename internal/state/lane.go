@@ -77,7 +77,7 @@ func (l *Lane) Suppose(i int, id, result string) bool {
 		return false
 	}
 	for i := range c.Effects {
-		if !slices.Contains([]schema.EffectKind{schema.PutBooking, schema.PutNotice, schema.PutWant, schema.PutRequest, schema.Order}, c.Effects[i].Kind) {
+		if !slices.Contains([]schema.EffectKind{schema.PutBooking, schema.PutNotice, schema.PutShortage, schema.PutRequest, schema.Order}, c.Effects[i].Kind) {
 			return false
 		}
 	}
@@ -178,7 +178,7 @@ func (*Lane) Unfilled(UnfilledFilter, schema.Minute, paging.Cursor, int) ([]Unfi
 	panic(intern.ErrShared)
 }
 func (*Lane) Doubles(string, schema.Minute) *Doubles { panic(intern.ErrShared) }
-func (*Lane) IndexWants(schema.Minute) bool          { panic(intern.ErrShared) }
+func (*Lane) IndexShortages(schema.Minute) bool      { panic(intern.ErrShared) }
 func (*Lane) Activity([]string, Activity) Activity   { panic(intern.ErrShared) }
 func (*Lane) SetMeter(Meter)                         { panic(intern.ErrShared) }
 func (*Lane) Snapshot() Reader                       { panic(intern.ErrShared) }

@@ -18,11 +18,11 @@ import (
 // make its entries when somebody asks for the order of that row. The row and its trees are then just as if they had not waited.
 //
 // An item is the edit's parts, a packed edit, and then the weight: the most entries that the row can have after it. A resource's items are in
-// Tables.deferred. Those of any other row take its place among the extras, after deferredMark and the settled entries as a text.
+// Tables.deferred. Those of any other row take its place among the extras, after deferredPrefix and the settled entries as a text.
 
 const (
-	deferredMark = "\x80" // no entry starts with it, since ByPlan is no part
-	dropsOrder   = 0x80   // in the place of an item's parts, with no edit
+	deferredPrefix = "\x80" // no entry starts with it, since ByPlan is no part
+	dropsOrder     = 0x80   // in the place of an item's parts, with no edit
 
 	// These bound the pause for settling one row at about a millisecond, and what a further edit has to copy.
 	deferredWeightMax, deferredRowBytesMax = 600, 768
@@ -97,7 +97,7 @@ func (s *lineSets) readEdit(entries []schema.OrderEntry, in *schema.RowReader, p
 	return entries
 }
 
-func isDeferred(row string) bool { return row != "" && row[0] == deferredMark[0] }
+func isDeferred(row string) bool { return row != "" && row[0] == deferredPrefix[0] }
 
 func weightOf[T string | []byte](items T) int {
 	if n := len(items); n > 0 {
@@ -159,7 +159,7 @@ func (t *Tables) orderWith(b []byte, row string, parts schema.Parts, edit []byte
 	case isDeferred(row):
 		b, weight = append(b, row...), weight+weightOf(row)
 	default:
-		b, weight = schema.AppendText(append(b, deferredMark...), row), weight+countEntries(row)
+		b, weight = schema.AppendText(append(b, deferredPrefix...), row), weight+countEntries(row)
 	}
 	return appendItem(b, parts, edit, weight), weight <= deferredWeightMax && len(b) <= deferredRowBytesMax
 }
@@ -216,7 +216,7 @@ func (t *Tables) settle(n fleet.Number) {
 
 // settleBooking needs a row that is deferred.
 func (t *Tables) settleBooking(k ids.Key) {
-	in := schema.ReadRow(strings.Clone(t.extra(ledger.Orders, k)[len(deferredMark):])) // a copy, since the row is about to change
+	in := schema.ReadRow(strings.Clone(t.extra(ledger.Orders, k)[len(deferredPrefix):])) // a copy, since the row is about to change
 	t.setExtra(ledger.Orders, k, []byte(in.Text()))
 	t.addItems(schema.Target{Table: schema.BookingTable, ID: t.names.ids.ID(k)}, in)
 }

@@ -56,7 +56,7 @@ func TestDeferredEditsLeaveTheOrderThatImmediateOnesDo(t *testing.T) {
 			n, result = len(bookings), resultOf(put("T"), order)
 		} else if n %= len(bookings); rng.IntN(6) == 0 {
 			order.Parts = 0
-			result = resultOf(edit(bookings[n]), order, schema.Effect{Kind: schema.PutWant})
+			result = resultOf(edit(bookings[n]), order, schema.Effect{Kind: schema.PutShortage})
 		} else {
 			result = resultOf(edit(bookings[n], slotOf(n)), order)
 		}

@@ -62,7 +62,7 @@ func (v *view) readRequest(home ids.Key, q *schema.RequestRow) {
 		q.Labels, q.Setter = v.names.owners.Labels(names.Owner(in.Uint32())), in.Text()
 		booking := in.Uint32()
 		if strings.HasPrefix(in.Rest(), packedWord) {
-			v.readFirstWant(&in, q)
+			v.readFirstShortage(&in, q)
 		} else {
 			in.RequestValue(q)
 		}
@@ -100,15 +100,15 @@ func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 	v.row = value.AppendValue(binary.AppendUvarint(b, booking))
 	v.rows.setExtra(ledger.Needs, k, v.row)
 	if q.IsOpen(0) {
-		v.listWant(q.Booking, labels, &value.Want)
+		v.listShortage(q.Booking, labels, &value.Shortage)
 		for _, other := range q.Others {
-			v.listWant(other.Booking, labels, &other)
+			v.listShortage(other.Booking, labels, &other)
 		}
 		if r := v.rows.record(ids.Key(booking - 1)); r.HasRow() && r.Owner != labels && !v.names.owners.Labels(r.Owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, schema.Labels{})), &schema.RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
-		v.listWant(was.Booking, labels, &schema.Want{})
+		v.listShortage(was.Booking, labels, &schema.Shortage{})
 	}
 }
 
@@ -127,8 +127,8 @@ func (v *view) catchUpMove(c *change, q *schema.RequestRow) {
 	}
 }
 
-// hearWant carries out a PutWant about a booking, which has its row by now.
-func (v *view) hearWant(c *change, booking string, w *schema.Want, word schema.Word) {
+// hearShortage carries out a PutShortage about a booking, which has its row by now.
+func (v *view) hearShortage(c *change, booking string, w *schema.Shortage, word schema.Word) {
 	k := v.names.ids.Intern(booking)
 	r := v.rows.record(k)
 	if !r.HasRow() {
@@ -148,8 +148,8 @@ func (v *view) hearWant(c *change, booking string, w *schema.Want, word schema.W
 	v.putRequestAt(home, c, &was, &q)
 }
 
-// locate adds the places to the want of a result with some attributes, in scratch space.
-func (v *view) locate(w *schema.Want, attributes string) {
+// locate adds the places to the shortage of a result with some attributes, in scratch space.
+func (v *view) locate(w *schema.Shortage, attributes string) {
 	if len(w.Asked) > 0 {
 		searches := append(append(v.spare.searches[:0], w.Searches...), schema.AttributeIn(attributes, schema.TagPlaces)...)
 		if len(searches) == len(w.Searches) {
@@ -159,9 +159,9 @@ func (v *view) locate(w *schema.Want, attributes string) {
 	}
 }
 
-// appendFirstWant appends what hearWant would store for a request that has no row yet, and the id of its booking for a number. Most cancels
+// appendFirstShortage appends what hearShortage would store for a request that has no row yet, and the id of its booking for a number. Most cancels
 // have such a one, and it is seldom read. So the row has any word as a packed edit, and not as an entry for each line.
-func appendFirstWant(b []byte, booking ids.Key, labels names.Owner, word []byte, w *schema.Want) []byte {
+func appendFirstShortage(b []byte, booking ids.Key, labels names.Owner, word []byte, w *schema.Shortage) []byte {
 	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
 	if b = schema.AppendUint32(append(schema.AppendUint32(b, uint32(labels)), noSetter), uint32(booking)+1); len(word) > 0 {
 		b = append(append(b, packedWord...), word...)
@@ -174,12 +174,12 @@ func appendFirstWant(b []byte, booking ids.Key, labels names.Owner, word []byte,
 // packedWord comes before a packed edit. It reads as a row that has not moved, with a count of words that no row has.
 const packedWord = "\x00\xff"
 
-// readFirstWant reads what appendFirstWant wrote, from packedWord on.
-func (v *view) readFirstWant(in *schema.RowReader, q *schema.RequestRow) {
+// readFirstShortage reads what appendFirstShortage wrote, from packedWord on.
+func (v *view) readFirstShortage(in *schema.RowReader, q *schema.RequestRow) {
 	in.Take(uint64(len(packedWord)))
 	for _, l := range v.names.lines.readEdit(make([]schema.OrderEntry, 0, schema.LinesMax), in, 0, 2) { // as in RequestRow.Record
 		q.Remember(schema.KeptWord{OrderEntry: l})
 	}
 	in.Byte() // it has no others
-	in.Want(&q.Want)
+	in.Shortage(&q.Shortage)
 }

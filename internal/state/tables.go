@@ -24,14 +24,14 @@ type Tables struct {
 	calendars []calendar.Calendar // by resource
 	deferred  [][]byte            // by resource; see deferOrder
 	clients   clientOwners
-	wants     spill.List        // see wants.go
-	edits     spill.List        // see edits.go
+	shortages spill.List        // see request_shortage.go
+	edits     spill.List        // see list_history.go
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
 	turnedAway turnedAway
 	former     []FormerHold
-	changedAt  []uint64 // by group of owners, the last commit that changed one of its rows; see activity.go
+	changedAt  []uint64 // by group of owners, the last commit that changed one of its rows; see list_activity.go
 
 	source snapshotSource // zero unless these are a snapshot
 	change change
@@ -82,7 +82,7 @@ func (t *Tables) Fork() *Tables {
 		fork.deferred[n] = slices.Clip(edits)
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
-	fork.wants, fork.edits = t.wants.Fork(), t.edits.Fork()
+	fork.shortages, fork.edits = t.shortages.Fork(), t.edits.Fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former, fork.register = t.season, t.forgotten, slices.Clip(t.former), t.register
 	return fork

@@ -22,7 +22,7 @@ var administrator = client.Author{Name: "sim", Rights: "admin"}
 func authorOf(id string) client.Author { return authorAmong(tokensEach, id) }
 
 func authorAmong(tokens uint64, id string) client.Author {
-	n := xxhash.Sum64String(strings.Replace(id, schema.OwnerMark+schema.NamedOwner(id), "", 1))
+	n := xxhash.Sum64String(strings.Replace(id, schema.OwnerSeparator+schema.NamedOwner(id), "", 1))
 	names := []struct{ name, rights string }{
 		{"e41", "crew"}, {"e41", "crew"}, {"h7", "crew"}, {"desk", "dispatcher"}, {"desk", "dispatcher"}, {"ada", "admin"}, {"bo", "admin"}, {"bo", "admin"},
 	}

@@ -69,7 +69,7 @@ func (r *requests) coverable(id string) string {
 	if r.sites == nil {
 		return id
 	}
-	return strings.Replace(id, ":", schema.OwnerMark+authorOf(id).Name+":", 1)
+	return strings.Replace(id, ":", schema.OwnerSeparator+authorOf(id).Name+":", 1)
 }
 
 // draw returns a new request, whose windows lie within so many hours.

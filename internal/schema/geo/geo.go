@@ -85,6 +85,7 @@ func multiplySigned(a, b int64) int64 {
 	return product
 }
 
+// Magnitude returns the absolute value, as of the difference between two vectors along one axis.
 func Magnitude(a int64) uint64 { return uint64(max(a, -a)) }
 
 // A Distance is the square of the chord between two places, which sorts as the way along

@@ -78,6 +78,7 @@ func (m *Member) DownDuring(w schema.Window) bool {
 	return !m.InService || slices.ContainsFunc(m.Windows, func(s *schema.ServiceWindow) bool { return s.Overlaps(w) })
 }
 
+// OnlyMoves reports whether m differs from an earlier version in nothing but its position.
 func (m *Member) OnlyMoves(was *Member) bool {
 	return m.InService == was.InService && m.TagList == was.TagList && m.Kind == was.Kind && m.Attributes == was.Attributes
 }

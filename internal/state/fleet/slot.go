@@ -21,6 +21,7 @@ func EndOf(grants []Slot) (end schema.Minute) {
 	return end
 }
 
+// SpanOf returns the shortest window that contains some slots. There must be at least one.
 func SpanOf(slots []Slot) schema.Window {
 	span := slots[0].Window
 	for _, g := range slots {

@@ -129,7 +129,7 @@ func (ts *Touches) Service(n fleet.Number) {
 // Effect counts any effect as a change to everything, unless its rows are known to be told apart.
 func (ts *Touches) Effect(kind schema.EffectKind) {
 	switch kind {
-	case schema.PutBooking, schema.PutNotice, schema.PutTelling, schema.PutWant, schema.PutRequest, schema.Order, schema.CancelBooking, schema.PutResource, schema.Step, schema.Cover, schema.Doubt, schema.Unsettle, schema.Contest:
+	case schema.PutBooking, schema.PutNotice, schema.PutTelling, schema.PutShortage, schema.PutRequest, schema.Order, schema.CancelBooking, schema.PutResource, schema.Step, schema.Cover, schema.Doubt, schema.Unsettle, schema.Contest:
 	default:
 		ts.All()
 	}

@@ -29,7 +29,7 @@ type Key uint32
 // None stands for no id.
 const None Key = math.MaxUint32
 
-// An Table gives keys to ids, for good. Keys are handed out in pages.
+// A Table gives keys to ids, for good. Keys are handed out in pages.
 //
 // Ids of the form CLIENT:COUNTER get a page for each PageSize consecutive counters, and
 // then take no space of their own. A page is opened only for an id that directly follows
@@ -84,7 +84,7 @@ func (t *Table) SetShared(shared bool) { t.shared = shared }
 // Count returns how many keys have been set aside.
 func (t *Table) Count() int { return len(t.pages) * PageSize }
 
-// An Lookup is the search for an id's key, in steps, so that the memory for many can be fetched together; see fetch.go.
+// A Lookup is the search for an id's key, in steps, so that the memory for many can be fetched together; see fetch.go.
 type Lookup struct {
 	id, client        string
 	counter           uint64

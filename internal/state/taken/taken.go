@@ -62,7 +62,7 @@ type tile struct {
 	idle    int // how many slots it has had to forget since a search last used it
 }
 
-// A Index holds the tiles that searches have needed. Its zero value is empty.
+// An Index holds the tiles that searches have needed. Its zero value is empty.
 type Index struct {
 	tiles  map[tileID]*tile
 	order  []tileID // oldest first

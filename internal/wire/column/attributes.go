@@ -17,7 +17,7 @@ func spellAttributesHead(m *model, h attributesHead) attributesHead {
 }
 
 // attributesHeadOf returns a head that is good until the next use of m.scratch.
-func (m *entryModel) attributesHeadOf(attributes string, w *schema.Want) attributesHead {
+func (m *entryModel) attributesHeadOf(attributes string, w *schema.Shortage) attributesHead {
 	b, cut := m.scratch[:0], false
 	for in := schema.ReadRow(attributes); in.Rest() != ""; {
 		tag, value := in.Byte(), in.Text()
@@ -32,13 +32,13 @@ func (m *entryModel) attributesHeadOf(attributes string, w *schema.Want) attribu
 	return attributesHead{frozen(b), cut}
 }
 
-var noWant schema.Want
+var noShortage schema.Shortage
 
 func (m *entryModel) resultAttributes(from *sender) {
-	r, w := &m.result, &noWant
+	r, w := &m.result, &noShortage
 	for i := range r.Effects {
-		if e := &r.Effects[i]; e.Kind == schema.PutWant {
-			w = &e.Want
+		if e := &r.Effects[i]; e.Kind == schema.PutShortage {
+			w = &e.Shortage
 		}
 	}
 	var h attributesHead
@@ -46,7 +46,7 @@ func (m *entryModel) resultAttributes(from *sender) {
 	if !m.decoding {
 		h, given = m.attributesHeadOf(r.Attributes, w), schema.ReadRow(r.Attributes)
 	}
-	col := colAttributes.by(int(r.Outcome)<<2 | oneIf(len(r.Effects) > 0)<<1 | oneIf(w != &noWant))
+	col := colAttributes.by(int(r.Outcome)<<2 | oneIf(len(r.Effects) > 0)<<1 | oneIf(w != &noShortage))
 	if h = m.attributeHeads.code(m.model, col, h, nil, spellAttributesHead).key; !h.cut {
 		r.Attributes = m.repeat(h.text)
 		return

@@ -185,7 +185,7 @@ func oddResults(id string) []schema.Result {
 	for i := range many {
 		many[i] = schema.Line{ID: schema.LineID(1, uint64(i*i%41)), Epoch: uint64(len(id) + i/7)}
 	}
-	wanted := schema.Want{Booking: id, Asked: []schema.Slot{{Resource: "T-1", Window: slots[1].Window}, {Resource: "?", Window: slots[0].Window}}}
+	wanted := schema.Shortage{Booking: id, Asked: []schema.Slot{{Resource: "T-1", Window: slots[1].Window}, {Resource: "?", Window: slots[0].Window}}}
 	places := schema.AppendPoint(schema.AppendPoint(nil, geo.Point{Lat: math.MinInt32, Lon: math.MaxInt32}), geo.Point{Lat: 44e7, Lon: -121e7})
 	placed, request := wanted, schema.RequestRow{Number: id, Labels: schema.Labels{Owner: "hq", Crew: id}}
 	request.Record(schema.Word{By: "hq", ID: "a:7", Lines: many})
@@ -194,8 +194,8 @@ func oddResults(id string) []schema.Result {
 	requests := []schema.Effect{
 		{Kind: schema.Order, Lines: many}, {Kind: schema.Order, Lines: slices.Concat(many[30:], many[2:9])},
 		{Kind: schema.PutRequest, RequestRow: &request},
-		{Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: "a:9", Want: placed}},
-		{Kind: schema.PutWant, Want: wanted},
+		{Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: "a:9", Shortage: placed}},
+		{Kind: schema.PutShortage, Shortage: wanted},
 	}
 	attributes := func(places []byte) string {
 		return schema.WithAttribute(schema.WithAttribute(oddAttributes, schema.TagBooking, id), schema.TagPlaces, string(places))
@@ -279,7 +279,7 @@ func TestIDsArriveUnchangedInAnyCombination(t *testing.T) {
 		}
 		effects := []schema.Effect{
 			row(), row(), {Kind: schema.CancelBooking, Booking: id()}, {Kind: schema.PutNotice, Notice: schema.Notice{Booking: id()}},
-			{Kind: schema.PutWant, Want: schema.Want{Booking: id()}}, {Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: id(), Want: schema.Want{Booking: id()}}},
+			{Kind: schema.PutShortage, Shortage: schema.Shortage{Booking: id()}}, {Kind: schema.PutRequest, RequestRow: &schema.RequestRow{Number: id(), Shortage: schema.Shortage{Booking: id()}}},
 		}
 		rng.Shuffle(len(effects), reflect.Swapper(effects))
 		result := schema.Result{Effects: effects[:rng.IntN(4)], Attributes: schema.WithAttribute("", schema.TagBooking, id())}

@@ -164,8 +164,8 @@ func namedPlace(needs ...booking.Need) *geo.Point {
 
 func namesUnit(s schema.Slot) bool { return s.Resource != "" && s.Choice == 0 }
 
-// arePlaces reports whether a text has just a point for each unit that a want names.
-func arePlaces(text string, w *schema.Want) bool {
+// arePlaces reports whether a text has just a point for each unit that a shortage names.
+func arePlaces(text string, w *schema.Shortage) bool {
 	in := schema.ReadRow(text)
 	for _, s := range w.Asked {
 		if namesUnit(s) {
@@ -176,7 +176,7 @@ func arePlaces(text string, w *schema.Want) bool {
 }
 
 // wantedPlaces codes such a text, and appends it to b. Each place is where the crew said that it was, or else where its unit had been.
-func (m *entryModel) wantedPlaces(b []byte, text string, w *schema.Want) []byte {
+func (m *entryModel) wantedPlaces(b []byte, text string, w *schema.Shortage) []byte {
 	in := schema.ReadRow(text)
 	for _, s := range w.Asked {
 		if !namesUnit(s) {

@@ -11,25 +11,25 @@ import (
 
 // This file codes the row of a request, from link version 4 on. Results have one for the time that an amend has lost, and for a book that its cancel has overtaken.
 
-// cutPlaces returns the want of a request's row as a PutWant would have it, and its places. It reports false for an unusual row.
-func cutPlaces(q *schema.RequestRow) (w schema.Want, places string, ok bool) {
+// cutPlaces returns the shortage of a request's row as a PutShortage would have it, and its places. It reports false for an unusual row.
+func cutPlaces(q *schema.RequestRow) (w schema.Shortage, places string, ok bool) {
 	if slices.ContainsFunc(q.Asked, func(s schema.Slot) bool { return s.Resource == "" }) {
 		return w, "", false
 	}
-	var short schema.Want
-	booking.SetNeeds(&short, booking.NeedsOf(&q.Want))
+	var short schema.Shortage
+	booking.SetNeeds(&short, booking.NeedsOf(&q.Shortage))
 	places, ok = strings.CutPrefix(q.Searches, short.Searches)
-	w = q.Want
+	w = q.Shortage
 	w.Searches = short.Searches
-	return w, places, ok && q.MovedTo == nil && len(q.Others) == 0 && wantHasColumns(&w) && (places == "" || arePlaces(places, &w))
+	return w, places, ok && q.MovedTo == nil && len(q.Others) == 0 && shortageHasColumns(&w) && (places == "" || arePlaces(places, &w))
 }
 
-func (m *entryModel) requestRow(e *schema.Effect, h wantHead, id string, from *sender) {
+func (m *entryModel) requestRow(e *schema.Effect, h shortageHead, id string, from *sender) {
 	var places string
 	if m.decoding {
 		e.RequestRow = new(schema.RequestRow)
 	} else {
-		e.RequestRow.Want, places, _ = cutPlaces(e.RequestRow)
+		e.RequestRow.Shortage, places, _ = cutPlaces(e.RequestRow)
 	}
 	q := e.RequestRow
 	q.Number = m.reference(q.Number, from)
@@ -40,8 +40,8 @@ func (m *entryModel) requestRow(e *schema.Effect, h wantHead, id string, from *s
 	}
 	q.Crew, q.Incident = m.labelsBesideRow(colRequestRow.by(1), from, q.Crew, q.Incident)
 	m.keptWords(q, from)
-	if m.want(&q.Want, h, id, from); len(q.Asked) > 0 && m.flag(colRequestRow.by(2), places != "") {
-		m.scratch = m.wantedPlaces(append(m.scratch[:0], q.Searches...), places, &q.Want)
+	if m.want(&q.Shortage, h, id, from); len(q.Asked) > 0 && m.flag(colRequestRow.by(2), places != "") {
+		m.scratch = m.wantedPlaces(append(m.scratch[:0], q.Searches...), places, &q.Shortage)
 		q.Searches = string(m.scratch)
 	}
 }

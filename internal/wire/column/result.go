@@ -64,7 +64,7 @@ type effectHead struct {
 	row    rowHead
 	parts  schema.Parts
 	lines  uint8
-	want   wantHead
+	want   shortageHead
 }
 
 // A rowHead is the rest of the outline of a booking's row. It says which fields are not empty.
@@ -94,8 +94,8 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 	switch h.kind = small(m, h.kind, math.MaxUint8); {
 	case h.kind == schema.Order:
 		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, schema.LinesMax)}
-	case h.kind == schema.PutWant, h.kind == schema.PutRequest && m.v4:
-		return effectHead{kind: h.kind, want: spellWantHead(m, h.want)}
+	case h.kind == schema.PutShortage, h.kind == schema.PutRequest && m.v4:
+		return effectHead{kind: h.kind, want: spellShortageHead(m, h.want)}
 	case h.kind == schema.PutNotice, h.kind.IsInNote():
 		return effectHead{kind: h.kind}
 	case h.kind == schema.PutBooking:
@@ -121,7 +121,7 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 
 // kindHasColumns is false of the rare effects, and of those of later releases. A result with one goes as text.
 func kindHasColumns(k schema.EffectKind) bool {
-	return k <= schema.AddFence || k == schema.PutBooking || k == schema.PutNotice || k == schema.PutWant || k == schema.Order || k.IsInNote()
+	return k <= schema.AddFence || k == schema.PutBooking || k == schema.PutNotice || k == schema.PutShortage || k == schema.Order || k.IsInNote()
 }
 
 func (m *model) effectHasColumns(e *schema.Effect) (ok bool) {
@@ -129,7 +129,7 @@ func (m *model) effectHasColumns(e *schema.Effect) (ok bool) {
 		_, _, ok = cutPlaces(e.RequestRow)
 		return ok
 	}
-	return kindHasColumns(e.Kind) && (e.Kind != schema.PutWant || wantHasColumns(&e.Want))
+	return kindHasColumns(e.Kind) && (e.Kind != schema.PutShortage || shortageHasColumns(&e.Shortage))
 }
 
 // A parsedEntry is what an encoder has found out about an entry, besides m.result.
@@ -166,12 +166,12 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 }
 
 func (m *entryModel) parseEffect(e *schema.Effect, h *effectHead, target *parsedID) {
-	if e.Kind == schema.PutWant {
-		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}
+	if e.Kind == schema.PutShortage {
+		*h = effectHead{kind: e.Kind, want: m.shortageHeadOf(&e.Shortage)}
 		return
 	} else if e.Kind == schema.PutRequest {
 		w, _, _ := cutPlaces(e.RequestRow)
-		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&w)}
+		*h = effectHead{kind: e.Kind, want: m.shortageHeadOf(&w)}
 		return
 	}
 	*h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: m.outlineOfLines(len(e.Lines))}
@@ -306,8 +306,8 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			m.wholeRow(e, h, id, from)
 		case schema.PutNotice:
 			m.notice(e, id, from)
-		case schema.PutWant:
-			m.want(&e.Want, h.want, id, from)
+		case schema.PutShortage:
+			m.want(&e.Shortage, h.want, id, from)
 		case schema.PutRequest:
 			m.requestRow(e, h.want, id, from)
 		case schema.Order:
@@ -346,7 +346,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 func (m *entryModel) addEffect(kind schema.EffectKind) {
 	r := &m.result
 	n := len(r.Effects)
-	if n == cap(r.Effects) || kind != schema.PutBooking && kind != schema.Order && kind != schema.PutWant {
+	if n == cap(r.Effects) || kind != schema.PutBooking && kind != schema.Order && kind != schema.PutShortage {
 		r.Add(kind)
 		return
 	}
@@ -354,8 +354,8 @@ func (m *entryModel) addEffect(kind schema.EffectKind) {
 	e := &r.Effects[n]
 	if e.Kind = kind; kind == schema.PutBooking {
 		e.Booking, e.Version, e.Noted, e.Request, e.Note, e.Made = "", "", "", "", "", 0
-	} else if kind == schema.PutWant {
-		e.Want = schema.Want{}
+	} else if kind == schema.PutShortage {
+		e.Shortage = schema.Shortage{}
 	}
 }
 
@@ -366,7 +366,7 @@ func (m *entryModel) afterEffect(result *resultHead, h *effectHead, i int) int {
 		kind := oneIf(h.kind == schema.PutNotice) + 2*oneIf(h.kind == schema.Order) + 3*oneIf(h.kind == schema.PutBooking && row.known)
 		return sort<<4 | kind<<2 | oneIf(result.outcome == schema.Rejected)<<1 | oneIf(i+2 == int(result.effects))
 	} else if h.kind == schema.PutNotice && result.outcome == schema.Rejected {
-		return variantMax - oneIf(m.reply.asked != nil) // a want follows
+		return variantMax - oneIf(m.reply.asked != nil) // a shortage follows
 	}
 	return int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == schema.PutNotice)
 }

@@ -15,7 +15,7 @@ type outliner struct {
 
 	rest    schema.RowReader // the pieces that are to come
 	effects int              // among those
-	wanted  bool             // a want has had slots
+	wanted  bool             // a shortage has had slots
 	whole   bool             // the head of a result comes first
 
 	in     schema.RowReader // the piece at hand
@@ -93,7 +93,7 @@ func (o *outliner) person() { o.text(holePerson, 0, numbered.TermBytesMax) }
 const (
 	idOfNotice = iota
 	idOfRow
-	idOfWant
+	idOfShortage
 	idNoted
 	idVersion
 	idOfRequest
@@ -239,7 +239,7 @@ func (o *outliner) effect(kind schema.EffectKind) {
 		o.rowTail(flags)
 	case schema.PutNotice:
 		o.notice()
-	case schema.PutWant:
+	case schema.PutShortage:
 		o.want()
 	case schema.PutRequest:
 		o.id(holeID, idOfRequest)
@@ -307,7 +307,7 @@ func (o *outliner) notice() {
 }
 
 func (o *outliner) want() {
-	o.id(holeID, idOfWant)
+	o.id(holeID, idOfShortage)
 	o.byte()
 	o.byte()
 	count, searches := o.slots(slotsWanted)

@@ -37,7 +37,7 @@ func (v *view) noteEdits(c *change) {
 	note(last)
 }
 
-// An editIndex has a Bloom filter of the bookings in each batch. Like a wantIndex, it grows only when it is asked.
+// An editIndex has a Bloom filter of the bookings in each batch. Like a shortageIndex, it grows only when it is asked.
 type editIndex struct {
 	batches []uint64
 	filters [][128]uint64 // a booking's bits are in one word

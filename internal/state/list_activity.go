@@ -3,13 +3,13 @@ package state
 import (
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Activity tells a watcher whose lists are worth another look. Its numbers mean something only within one process.

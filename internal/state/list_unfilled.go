@@ -21,9 +21,9 @@ import (
 type Unfilled struct {
 	Request string
 	schema.Labels
-	schema.Want // its Booking is that book
-	Tentative   bool
-	Priority    uint8 // of its incident
+	schema.Shortage // its Booking is that book
+	Tentative       bool
+	Priority        uint8 // of its incident
 }
 
 // An UnfilledFilter selects requests. What is empty matches any.
@@ -37,13 +37,13 @@ type unfilledSearch struct {
 	*view
 	UnfilledFilter // with keys in place of its names
 	tables         *Tables
-	index          *wantIndex
+	index          *shortageIndex
 	now            schema.Minute
 	kinds          kindSet
 	owners         []int8 // by owner: 1 if the filter selects it, -1 if not, and 0 if that is yet to be seen
 
-	loose  []*looseWant
-	byHash map[uint64][]*looseWant // those of the owners that the filter selects
+	loose  []*looseShortage
+	byHash map[uint64][]*looseShortage // those of the owners that the filter selects
 }
 
 // An openRow is the row of a request that needs time which is still to come, with the keys of its book and its labels.
@@ -53,14 +53,14 @@ type openRow struct {
 	labels names.Owner
 }
 
-// workPerWant is what it takes to read a request's row.
-const workPerWant = 60
+// workPerShortage is what it takes to read a request's row.
+const workPerShortage = 60
 
 // Unfilled implements Reader.
 func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after paging.Cursor, limit int) (page []Unfilled, next *paging.Cursor) {
 	s := v.searchUnfilled(f, now)
 	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
-	var listed paging.Cursor           // the place of the last want on the page
+	var listed paging.Cursor           // the place of the last shortage on the page
 	for w := range s.byPriority(after) {
 		first, known := described[w.Item.request]
 		if !known {
@@ -71,7 +71,7 @@ func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after paging.Cursor
 			first = s.describing(w.Item.request)
 			described[w.Item.request] = first
 		}
-		if first == nil || first.book != w.Item.book || wantRank(&first.RequestRow.Want) != w.Item.rank {
+		if first == nil || first.book != w.Item.book || shortageRank(&first.RequestRow.Shortage) != w.Item.rank {
 			continue
 		}
 		described[w.Item.request] = nil
@@ -84,12 +84,12 @@ func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after paging.Cursor
 	return page, nil
 }
 
-// priorityShift is where a cursor has the priority of its request's incident, above the want's own rank.
+// priorityShift is where a cursor has the priority of its request's incident, above the shortage's own rank.
 const priorityShift = 40
 
 // byPriority yields the candidates after a cursor in the order of the list: the urgent ones and then the others, each by the
 // priority of their incidents. The index knows no priorities, since those change. So this goes through it once for each that is in use.
-func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[*wantSummary]] {
+func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[*shortageSummary]] {
 	var used [register.PriorityMax + 1]bool // by Incident.Standing
 	for _, i := range s.register.Incidents() {
 		used[i.Standing()] = true
@@ -103,7 +103,7 @@ func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[
 		return s.inOrder(after)
 	}
 	standings := map[names.Owner]uint8{}
-	return func(yield func(paging.Ranked[*wantSummary]) bool) {
+	return func(yield func(paging.Ranked[*shortageSummary]) bool) {
 		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
 			for standing := began; standing <= register.PriorityMax; standing, after = standing+1, (paging.Cursor{}) {
 				if !used[standing] {
@@ -128,12 +128,12 @@ func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[
 }
 
 // inOrder yields the candidates after a cursor, in the order of their ranks.
-func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*wantSummary]] {
-	return func(yield func(paging.Ranked[*wantSummary]) bool) {
-		var tied []paging.Ranked[*wantSummary]
+func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*shortageSummary]] {
+	return func(yield func(paging.Ranked[*shortageSummary]) bool) {
+		var tied []paging.Ranked[*shortageSummary]
 		flush := func() bool {
-			slices.SortFunc(tied, func(a, b paging.Ranked[*wantSummary]) int { return strings.Compare(a.Tie, b.Tie) })
-			stopped := slices.ContainsFunc(tied, func(w paging.Ranked[*wantSummary]) bool { return !yield(w) })
+			slices.SortFunc(tied, func(a, b paging.Ranked[*shortageSummary]) int { return strings.Compare(a.Tie, b.Tie) })
+			stopped := slices.ContainsFunc(tied, func(w paging.Ranked[*shortageSummary]) bool { return !yield(w) })
 			tied = tied[:0]
 			return !stopped
 		}
@@ -142,7 +142,7 @@ func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*wa
 				return
 			}
 			if id := s.names.ids.ID(w.book); w.rank > after.Rank || id > after.Tie {
-				tied = append(tied, paging.Ranked[*wantSummary]{Cursor: paging.Cursor{Rank: w.rank, Tie: id}, Item: w})
+				tied = append(tied, paging.Ranked[*shortageSummary]{Cursor: paging.Cursor{Rank: w.rank, Tie: id}, Item: w})
 			}
 		}
 		flush()
@@ -152,22 +152,22 @@ func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*wa
 func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSearch {
 	f.Crew, f.Incident = names.LabelKey(f.Crew), names.LabelKey(f.Incident)
 	f.Kind, now = fold.Key(f.Kind), max(now, v.season.Before)
-	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}}
-	var overlaid []looseWant
+	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseShortage{}}
+	var overlaid []looseShortage
 	switch rows := v.rows.(type) {
 	case *Tables:
 		s.tables = rows
 	case *Overlay:
-		s.tables, overlaid = rows.base, rows.wants
+		s.tables, overlaid = rows.base, rows.shortages
 	}
-	if s.index = s.tables.wantIndex(now, len(s.tables.wants.Places())); f.Kind != "" && s.index.knowsKinds(v.fleet) {
+	if s.index = s.tables.shortageIndex(now, len(s.tables.shortages.Places())); f.Kind != "" && s.index.knowsKinds(v.fleet) {
 		s.kinds = s.index.kindSet(f.Kind)
 	}
 	if f.Labels != (schema.Labels{}) {
 		s.owners = make([]int8, v.names.owners.Len()+1)
 	}
-	for row := range wantRows(strings.Clone(s.tables.wants.Latest())) {
-		s.addLoose(&looseWant{wantRow: row})
+	for row := range shortageRows(strings.Clone(s.tables.shortages.Latest())) {
+		s.addLoose(&looseShortage{shortageRow: row})
 	}
 	for i := range overlaid {
 		s.addLoose(&overlaid[i])
@@ -175,40 +175,40 @@ func (v *view) searchUnfilled(f UnfilledFilter, now schema.Minute) *unfilledSear
 	return s
 }
 
-func (s *unfilledSearch) addLoose(w *looseWant) {
-	if s.Owner != "" && s.names.owners.Name(w.wantRow.owner) != s.Owner {
+func (s *unfilledSearch) addLoose(w *looseShortage) {
+	if s.Owner != "" && s.names.owners.Name(w.shortageRow.owner) != s.Owner {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
 	if request := w.request; w.kinds == 0 {
-		w.wantSummary = s.summarize(s.index, &w.wantRow, new(schema.Want))
+		w.shortageSummary = s.summarize(s.index, &w.shortageRow, new(schema.Shortage))
 		w.request = cmp.Or(request, w.request)
 		w.kinds, w.sibling = math.MaxUint32, ids.None // the summary outlasts this index and this fleet
 	}
 	s.loose, s.byHash[w.request] = append(s.loose, w), append(s.byHash[w.request], w)
 }
 
-// candidates yields the wants from a rank on that may be open and selected, in the order of their ranks.
-func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) bool) {
+// candidates yields the shortages from a rank on that may be open and selected, in the order of their ranks.
+func (s *unfilledSearch) candidates(from uint64) func(yield func(*shortageSummary) bool) {
 	x := s.index
-	var unranked []*wantSummary
-	mayList := func(w *wantSummary) bool {
-		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.replacedIn == 0 || int(w.replacedIn) > len(s.tables.wants.Places()))
+	var unranked []*shortageSummary
+	mayList := func(w *shortageSummary) bool {
+		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.replacedIn == 0 || int(w.replacedIn) > len(s.tables.shortages.Places()))
 	}
 	for _, w := range s.loose {
-		if mayList(&w.wantSummary) {
-			unranked = append(unranked, &w.wantSummary)
+		if mayList(&w.shortageSummary) {
+			unranked = append(unranked, &w.shortageSummary)
 		}
 	}
 	// Wants lie at random in the order of rank, so a filter that selects few is quicker without it.
-	ranked, first, end := x.byRank[x.firstFrom(x.byRank, from):], len(x.byRank), len(x.wants) // other readers may add more
+	ranked, first, end := x.byRank[x.firstFrom(x.byRank, from):], len(x.byRank), len(x.shortages) // other readers may add more
 	if few := s.selectsFew(mayList); few && s.owners == nil {
 		ranked, first = nil, 0
 	} else if few {
 		ranked, first = nil, end
 		for o, i := range x.byOwner {
-			for ; i > 0 && s.selects(names.Owner(o)); i = x.wants[i-1].ownersLast {
+			for ; i > 0 && s.selects(names.Owner(o)); i = x.shortages[i-1].ownersLast {
 				s.spend(1)
-				if w := &x.wants[i-1].wantSummary; mayList(w) {
+				if w := &x.shortages[i-1].shortageSummary; mayList(w) {
 					unranked = append(unranked, w)
 				}
 			}
@@ -218,21 +218,21 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 		if i%ids.PageSize == 0 {
 			s.spend(workPerPage)
 		}
-		if w := &x.wants[i]; mayList(&w.wantSummary) {
-			unranked = append(unranked, &w.wantSummary)
+		if w := &x.shortages[i]; mayList(&w.shortageSummary) {
+			unranked = append(unranked, &w.shortageSummary)
 		}
 	}
-	slices.SortFunc(unranked, func(a, b *wantSummary) int { return cmp.Compare(a.rank, b.rank) })
-	return func(yield func(*wantSummary) bool) {
+	slices.SortFunc(unranked, func(a, b *shortageSummary) int { return cmp.Compare(a.rank, b.rank) })
+	return func(yield func(*shortageSummary) bool) {
 		for _, i := range ranked {
 			s.spend(1)
-			w := &x.wants[i]
+			w := &x.shortages[i]
 			for ; len(unranked) > 0 && unranked[0].rank < w.rank; unranked = unranked[1:] {
 				if !yield(unranked[0]) {
 					return
 				}
 			}
-			if mayList(&w.wantSummary) && !yield(&w.wantSummary) {
+			if mayList(&w.shortageSummary) && !yield(&w.shortageSummary) {
 				return
 			}
 		}
@@ -241,11 +241,11 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 }
 
 // selectsFew reports whether fewer than one in 32 of a sample of the index pass a test.
-func (s *unfilledSearch) selectsFew(passes func(*wantSummary) bool) bool {
+func (s *unfilledSearch) selectsFew(passes func(*shortageSummary) bool) bool {
 	const samples = 512
-	wants, passed := s.index.wants, 0
-	for i := 0; i < samples && len(wants) > 0; i++ {
-		if w := &wants[i*len(wants)/samples]; passes(&w.wantSummary) {
+	shortages, passed := s.index.shortages, 0
+	for i := 0; i < samples && len(shortages) > 0; i++ {
+		if w := &shortages[i*len(shortages)/samples]; passes(&w.shortageSummary) {
 			passed++
 		}
 	}
@@ -266,7 +266,7 @@ func (s *unfilledSearch) selects(o names.Owner) bool {
 }
 
 // isFilled finds most of the requests that are filled, without reading from the spill file.
-func (s *unfilledSearch) isFilled(w *wantSummary) bool {
+func (s *unfilledSearch) isFilled(w *shortageSummary) bool {
 	if w.sibling == ids.None {
 		return false
 	}
@@ -287,32 +287,32 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 // open returns the open rows that the owners whom the filter may select have under one number, in the order of the list.
 func (s *unfilledSearch) open(request uint64) (open []openRow) {
 	read := map[string]bool{}
-	add := func(w *wantSummary) {
+	add := func(w *shortageSummary) {
 		name := s.names.owners.Name(w.owner)
 		if read[name] {
 			return
 		}
-		s.spend(workPerWant)
+		s.spend(workPerShortage)
 		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.Labels(w.owner))
 		read[name] = q.IsStored()
-		for _, q.Want = range append(q.Others, q.Want) {
+		for _, q.Shortage = range append(q.Others, q.Shortage) {
 			// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
-			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.HasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
+			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.HasRow() && s.requestOf(&shortageRow{booking: book, owner: w.owner}) == request {
 				open = append(open, openRow{q, book, s.names.owners.Label(names.Labels{Labels: q.Labels})})
 			}
 		}
 	}
 	for _, w := range s.byHash[request] {
-		add(&w.wantSummary)
+		add(&w.shortageSummary)
 	}
 	for x, i := s.index, s.index.latest(request); i >= 0; i = x.previous(i) {
 		s.spend(1)
-		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.Places()) {
-			add(&w.wantSummary)
+		if w := &x.shortages[i]; int(w.batch) < len(s.tables.shortages.Places()) {
+			add(&w.shortageSummary)
 		}
 	}
 	slices.SortFunc(open, func(a, b openRow) int {
-		return cmp.Or(cmp.Compare(wantRank(&a.RequestRow.Want), wantRank(&b.RequestRow.Want)), strings.Compare(a.Booking, b.Booking))
+		return cmp.Or(cmp.Compare(shortageRank(&a.RequestRow.Shortage), shortageRank(&b.RequestRow.Shortage)), strings.Compare(a.Booking, b.Booking))
 	})
 	return open
 }
@@ -336,15 +336,15 @@ func (s *unfilledSearch) describing(request uint64) *openRow {
 func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
 	number := strings.Clone(s.numberOf(q.book))
 	rival, filled := s.rival(&schema.Row{Labels: q.Labels, Request: number}, true)
-	u = &Unfilled{Request: number, Labels: q.Labels, Want: q.Want, Tentative: q.Setter != "" || rival != ids.None}
+	u = &Unfilled{Request: number, Labels: q.Labels, Shortage: q.Shortage, Tentative: q.Setter != "" || rival != ids.None}
 	if i := s.view.Incident(q.Labels.Incident); i != nil {
 		u.Priority = i.Priority
 	}
 	return u, filled
 }
 
-// openWants returns the needs of all requests that reach into open time, filled or not. Every replica gives the same order.
-func (t *Tables) openWants() (rows []wantRow) {
+// openShortages returns the needs of all requests that reach into open time, filled or not. Every replica gives the same order.
+func (t *Tables) openShortages() (rows []shortageRow) {
 	s, requests := t.searchUnfilled(UnfilledFilter{}, 0), []uint64(nil)
 	for w := range s.candidates(0) {
 		requests = append(requests, w.request)
@@ -353,7 +353,7 @@ func (t *Tables) openWants() (rows []wantRow) {
 	for _, request := range slices.Compact(requests) {
 		for _, q := range s.open(request) {
 			q.Booking = ""
-			rows = append(rows, wantRow{q.book, q.labels, string(q.Want.Append(nil))})
+			rows = append(rows, shortageRow{q.book, q.labels, string(q.Shortage.Append(nil))})
 		}
 	}
 	return rows

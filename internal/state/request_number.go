@@ -48,7 +48,7 @@ func (v *view) setRequest(c *change, e *schema.Effect) {
 	}
 	// A cancel of a booking without a number says nothing else of its request, unless that is to stay open.
 	if e.Changed && e.Status == schema.StatusCancelled && v.rows.extra(ledger.Needs, c.booking) != "" {
-		v.hearWant(c, id, &schema.Want{}, schema.Word{By: c.By, ID: c.id})
+		v.hearShortage(c, id, &schema.Shortage{}, schema.Word{By: c.By, ID: c.id})
 	}
 }
 

@@ -59,7 +59,7 @@ func (o *Overlay) Snapshot() Reader {
 	for _, n := range o.used {
 		s.calendars[n] = &ownCalendar{o.calendars[n].Fork(), o.calendars[n].hides}
 	}
-	s.granted, s.wants = slices.Clone(o.granted), slices.Clone(o.wants)
+	s.granted, s.shortages = slices.Clone(o.granted), slices.Clone(o.shortages)
 	s.board, s.extras, s.passed = maps.Clone(o.board), maps.Clone(o.extras), maps.Clone(o.passed)
 	s.unshown, s.turnedAway, s.undecided = maps.Clone(o.unshown), maps.Clone(o.turnedAway), maps.Clone(o.undecided)
 	s.holds, s.windows, s.forecast = o.holds.cloneOver(&t.holds), o.windows.cloneOver(&t.windows), o.forecast.clone()

@@ -4,14 +4,14 @@ import (
 	"iter"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/paging"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A bookingSearch finds one page of bookings. There are three sources of candidates, which all give the same page.
@@ -158,4 +158,19 @@ func (s *bookingSearch) orders() (from, to uint32) {
 func (v *view) slotsOf(k ids.Key, r ledger.Record) []fleet.Slot {
 	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
 	return v.slots
+}
+
+// A Filter selects bookings. A label that is empty matches any.
+type Filter struct {
+	schema.Labels
+	schema.Window
+
+	// Joined is only for a list of changes, which then has one for each request that was lost and has been filled again.
+	Joined bool
+	// These are only for a list of changes too. It leaves out those that a dispatcher has told, and goes by the priority of incidents first.
+	Untold, ByPriority bool
+
+	// These are only for a list of bookings.
+	Resources []string // if there are any, only their slots count
+	Steady    bool     // the list is in an order that no amend changes, and not by start
 }

@@ -12,43 +12,45 @@ import (
 // This file codes the needs that a result repeats for the list of unfilled requests. They go as in a request, but beside
 // the slots that the result's notice has just named, and cost a reply nothing.
 
-// wantHasColumns reports whether a want is as the rules make it from some needs.
-func wantHasColumns(w *schema.Want) bool { return isPlain(w) || wantsJust(w, booking.NeedsOf(w)) }
+// shortageHasColumns reports whether a shortage is as the rules make it from some needs.
+func shortageHasColumns(w *schema.Shortage) bool {
+	return isPlain(w) || wantsJust(w, booking.NeedsOf(w))
+}
 
-// isPlain reports whether a want is for named resources alone. Its slots then say all.
-func isPlain(w *schema.Want) bool {
+// isPlain reports whether a shortage is for named resources alone. Its slots then say all.
+func isPlain(w *schema.Shortage) bool {
 	return w.Searches == "" && !slices.ContainsFunc(w.Asked, func(s schema.Slot) bool { return s.Resource == "" || s.Choice != 0 })
 }
 
-func wantsJust(w *schema.Want, needs []booking.Need) bool {
+func wantsJust(w *schema.Shortage, needs []booking.Need) bool {
 	if slices.ContainsFunc(needs, func(n booking.Need) bool { return n.Resource == "" && len(n.Else) == 0 }) {
 		return false
 	}
-	var other schema.Want
+	var other schema.Shortage
 	booking.SetNeeds(&other, needs)
 	return slices.Equal(w.Asked, other.Asked) && w.Searches == other.Searches
 }
 
-// A wantHead is the outline of a want.
-type wantHead struct {
+// A shortageHead is the outline of a shortage.
+type shortageHead struct {
 	ofOther, urgent, asAsked bool
 	cause                    schema.Cause // where it differs from the result's, bit by bit
 	needs                    uint8
 }
 
-func (m *entryModel) wantHeadOf(w *schema.Want) wantHead {
-	h := wantHead{ofOther: w.Booking != "", urgent: w.Urgent, cause: w.Cause ^ m.result.Cause, needs: uint8(len(w.Asked))}
+func (m *entryModel) shortageHeadOf(w *schema.Shortage) shortageHead {
+	h := shortageHead{ofOther: w.Booking != "", urgent: w.Urgent, cause: w.Cause ^ m.result.Cause, needs: uint8(len(w.Asked))}
 	if q := m.reply.asked; q != nil && h.needs > 0 && wantsJust(w, q.Needs) {
 		h.asAsked, h.needs = true, 0
 	}
 	return h
 }
 
-func spellWantHead(m *model, h wantHead) wantHead {
-	return wantHead{m.bit(h.ofOther), m.bit(h.urgent), m.bit(h.asAsked), small(m, h.cause, math.MaxUint8), small(m, h.needs, booking.NeedsMax)}
+func spellShortageHead(m *model, h shortageHead) shortageHead {
+	return shortageHead{m.bit(h.ofOther), m.bit(h.urgent), m.bit(h.asAsked), small(m, h.cause, math.MaxUint8), small(m, h.needs, booking.NeedsMax)}
 }
 
-func (m *entryModel) want(w *schema.Want, h wantHead, id string, from *sender) {
+func (m *entryModel) want(w *schema.Shortage, h shortageHead, id string, from *sender) {
 	if w.Cause, w.Urgent = h.cause^m.result.Cause, h.urgent; h.ofOther {
 		w.Booking = m.reference(w.Booking, from)
 	}
@@ -70,7 +72,7 @@ func (m *entryModel) want(w *schema.Want, h wantHead, id string, from *sender) {
 }
 
 // wantedNeeds returns nil for a plain want, which is then complete.
-func (m *entryModel) wantedNeeds(w *schema.Want, count int, id string) (needs []booking.Need) {
+func (m *entryModel) wantedNeeds(w *schema.Shortage, count int, id string) (needs []booking.Need) {
 	like := make([]claim, 0, 4)
 	if q := m.reply.asked; m.v4 && q != nil && len(q.Needs) > 0 {
 		for _, n := range q.Needs {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/schema"
 	"emberline/internal/state/calendar"
 	"emberline/internal/state/fleet"
@@ -15,8 +17,6 @@ import (
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 	"emberline/internal/state/paging"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A Change is the difference between what an owner may know of a booking and how it stands.

@@ -121,7 +121,7 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 		}
 		slices.Sort(all)
 		changes := s.Changes(Filter{Window: schema.Window{End: schema.MinuteMax}}, 300, paging.Cursor{}, 99)
-		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.wants.Latest()) > 0))
+		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.shortages.Latest()) > 0))
 	}
 	f.Fuzz(func(t *testing.T, definitions string, count uint8, rows, texts []byte) {
 		var n numbered.Commits

@@ -346,3 +346,6 @@ func (v *view) keyIn(c *change, id string) ids.Key {
 	}
 	return v.names.ids.Intern(id)
 }
+
+// ownerBit stands for a name in a small filter, which it shares with one name in 64.
+func ownerBit(name string) uint64 { return 1 << (schema.NameHash(name) % 64) }
