@@ -69,6 +69,7 @@ func TestARunWaitsOutAHandover(t *testing.T) {
 		if asked.Add(1) > 2 {
 			status.Primary = "voter-1"
 		}
+		w.Header().Set(client.ReleaseHeader, "0.4.0")
 		json.NewEncoder(w).Encode(status)
 	}))
 	defer server.Close()
