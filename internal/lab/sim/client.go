@@ -70,7 +70,7 @@ func (w *world) startBulk() {
 		tail := 14_000 + w.IntN(9000) // too long for a reader to wait for its replay
 		w.addClient("bulk-camp", camp.server, 50).bulk = tail
 		w.addClient("bulk-office", w.machines[0], 50).bulk = w.Bulk - tail
-		w.addClient("resident", pick(w.chance, w.membersOf(camp)...), 1000)
+		w.addClient("resident", w.anyAt(camp), 1000)
 	})
 }
 

@@ -44,7 +44,7 @@ func newFieldWith(t *testing.T, seed uint64, layout scenario) *field {
 		traffic: traffic.NewWorld(traffic.Config{Seed: seed, Camps: layout.Camps, Aircraft: 90, Tenders: 400, Days: 15}),
 	}
 	f.scenario = scenario{
-		Voters: layout.Voters, Camps: layout.Camps, Laptops: layout.Laptops, TwoOffices: layout.TwoOffices,
+		Voters: layout.Voters, Camps: layout.Camps, Laptops: layout.Laptops, TwoOffices: layout.TwoOffices, Trucks: layout.Trucks,
 		KeepLog: 200_000, Sync: 5 * ms, Lag: ms, SendBuffer: 16 << 10,
 	}
 	f.build()

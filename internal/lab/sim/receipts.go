@@ -51,7 +51,7 @@ func (w *world) handSlotTo(camp *site) {
 		r.submission(&client.Write{ID: name + ":make", Book: &client.Book{Needs: r.needs(hoursOfBulk)}}),
 	}
 	w.afterFault(w.Think+500*ms, func() {
-		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []sent{
+		w.addClient(name, w.anyAt(camp), 1000).unsure = []sent{
 			r.submission(&client.Write{ID: name + ":take", Book: &client.Book{Needs: slot}}),
 			r.submission(&client.Write{ID: name + ":amend", Amend: &client.Amend{Booking: name + ":make", Needs: r.needs(hoursOfBulk)}}),
 		}

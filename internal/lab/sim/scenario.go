@@ -150,6 +150,14 @@ func (w *world) membersOf(s *site) []*machine {
 	return w.where(func(m *machine) bool { return m.site == s })
 }
 
+// anyAt picks one of a camp's machines. A truck's site may be empty, and its crews are then with the truck.
+func (w *world) anyAt(camp *site) *machine {
+	if members := w.membersOf(camp); len(members) > 0 {
+		return pick(w.chance, members...)
+	}
+	return camp.server
+}
+
 func (w *world) where(keep func(*machine) bool) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
 }
