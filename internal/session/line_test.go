@@ -104,6 +104,14 @@ func TestABatchOfOneClientSharesAnEpoch(t *testing.T) {
 	}
 }
 
+// The rules take an epoch above 1 to mean that the session has made an earlier edit.
+func TestTheEpochCountsASessionsRequests(t *testing.T) {
+	var s Session
+	for i, id := range []string{"a:1", "a:2", "b:1", "a:3", "uuid"} {
+		same(t, s.edit(id, nil, dice()).place[0].Epoch, uint64(i+1))
+	}
+}
+
 // The replica holds the first copy of a batch's first edit, and gives the retry that place.
 func TestANewEditFollowsARetryInItsBatch(t *testing.T) {
 	for _, firstSent := range [][]string{{"x"}, {"x", "y"}} {
