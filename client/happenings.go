@@ -26,6 +26,8 @@ type Happening struct {
 	Cause    Cause     `json:"cause,omitzero" doc:"Why the write did not get its first choice."`
 	Note     string    `json:"note,omitzero" doc:"The note that the write gave its own booking."`
 	Reason   string    `json:"reason,omitzero" doc:"The write's own note, such as why it cancels. Once it is final, only a voter is sure to have that."`
+	Override string    `json:"override,omitzero" doc:"Why the write set the duty limits aside. It is known where reason is."`
+	Rewrite  bool      `json:"rewrite,omitzero" doc:"The write also corrects time that is over, so a cancel erases it. It is known where reason is."`
 }
 
 // HappeningsPage is a part of what has happened since some time. The last page also has all that is still tentative.

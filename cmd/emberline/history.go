@@ -21,7 +21,7 @@ type historyCmd struct {
 }
 
 func (*historyCmd) Help() string {
-	return `With --since, this is the handover between shifts: every book, change, cancel and divert, in the order in which they became final, and then those that are tentative. It works at any replica, but a camp has the reasons only of what is tentative.
+	return `With --since, this is the handover between shifts: every book, change, cancel and divert, in the order in which they became final, and then those that are tentative. It works at any replica, but a camp has the reasons and overrides, and tells an erasure from a cancel, only for what is tentative.
 
 Without it, this lists every write about one booking. Only an office server keeps those, so point --url at one. SENT is by the clock of the machine that took the write. FIRST TOLD is what its author was answered there, if the result was another.`
 }
@@ -97,8 +97,15 @@ func askedBy(w *client.Write) (asked, note string) {
 	case w.Release != nil:
 		words = []string{"release"}
 	}
-	if override != "" {
-		note += " (overrides the duty limits: " + override + ")"
+	if w.Amend != nil && w.Amend.Rewrite || w.Cancel != nil && w.Cancel.Rewrite {
+		words = append(words, "--rewrite")
 	}
-	return cmp.Or(strings.Join(words, " "), "(no longer kept)"), strings.TrimSpace(w.Note + " " + note)
+	return cmp.Or(strings.Join(words, " "), "(no longer kept)"), strings.TrimSpace(w.Note + " " + note + overrideWords(override))
+}
+
+func overrideWords(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	return " (overrides the duty limits: " + reason + ")"
 }

@@ -33,13 +33,25 @@ func (c *historyCmd) handOver(ctx context.Context, d *desk) error {
 	rows := [][]string{{"WHEN", "STATE", "BY", "WHAT", "NOW", "WAS", "OWNER", "CREW", "INCIDENT", "BOOKING", "WHY"}}
 	for _, h := range all {
 		was := phrase.Was(client.Change{Was: h.Was, Asked: h.Asked}, time.Local)
-		why := strings.Join(strings.Fields(strings.ReplaceAll(string(h.Cause), "_", " ")+" "+h.Reason+" "+h.Note), " ")
-		rows = append(rows, []string{h.At.Local().Format(layout), phrase.State(h.State), h.By, h.What, phrase.Slots(h.Now, time.Local), was, h.Owner, h.Crew, h.Incident, h.Booking, why})
+		what, why := happeningWords(&h)
+		rows = append(rows, []string{h.At.Local().Format(layout), phrase.State(h.State), h.By, what, phrase.Slots(h.Now, time.Local), was, h.Owner, h.Crew, h.Incident, h.Booking, why})
 	}
 	if len(all) == 0 {
 		all, rows = []client.Happening{}, [][]string{{fmt.Sprintf("Nothing since %s.", since.Local().Format(layout+" MST"))}}
 	}
 	return c.print(d, all, rows...)
+}
+
+func happeningWords(h *client.Happening) (what, why string) {
+	if what = h.What; h.Rewrite && what == "cancelled" {
+		what = "erased"
+	} else if h.Rewrite {
+		what = "corrected"
+	}
+	if why = strings.ReplaceAll(string(h.Cause), "_", " "); why != "" && len(h.Now) > 0 {
+		why = "first choice: " + why
+	}
+	return what, strings.Join(strings.Fields(why+" "+h.Reason+" "+h.Note+overrideWords(h.Override)), " ")
 }
 
 // pastTime reads a length of time before now, or a time. One without a day is within the last 24 hours.

@@ -110,7 +110,7 @@ func happeningOf(item *handover.Item) client.Happening {
 	h := client.Happening{
 		At: timeOf(item.At), State: stateOf(item.Commit == 0), Commit: uint64(item.Commit), What: string(item.What), Booking: item.ID, Write: item.Write,
 		By: item.By, Owner: item.Owner, Crew: item.Crew, Incident: item.Incident, Request: item.Request,
-		Now: slotsOf(item.Slots), Cause: client.Cause(item.Cause.String()), Note: item.Note, Reason: item.Reason,
+		Now: slotsOf(item.Slots), Cause: client.Cause(item.Cause.String()), Note: item.Note, Reason: item.Reason, Override: item.Override, Rewrite: item.Rewrite,
 	}
 	if item.What == handover.Refused {
 		h.Asked = askedOf(item.Was)

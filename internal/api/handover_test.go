@@ -68,6 +68,24 @@ func TestAHandoverHasWhatBecameOfBookingsSinceATime(t *testing.T) {
 	s.raw("GET /v1/history?since=yesterday", "").want(t, 400, "since")
 }
 
+func TestAHandoverHasOverridesAndErasures(t *testing.T) {
+	s := newVoter(t)
+	overriding, divert := book("a:2", "T-2", 1, 2), book("a:4", "T-2", 1, 2)
+	overriding.Book.Override = "lives at risk"
+	divert.Book.Override, divert.Book.Divert = "the town", []string{"a:2"}
+	s.commit(book("a:1", "T-1", 1, 2), overriding, book("a:3", "T-3", 1, 2), divert, client.Write{Cancel: &client.Cancel{Booking: "a:1", Rewrite: true}},
+		client.AllOrNone(client.Step{Cancel: &client.Cancel{Booking: "a:4"}},
+			client.Step{Amend: &client.Amend{Booking: "a:3", Needs: book("", "T-3", 1, 3).Book.Needs, Override: "no relief", Rewrite: true}}))
+	var lines []string
+	for _, h := range must(client.Collect(s.HistorySince(t.Context(), time.Unix(1, 0), client.HistoryFilter{}))) {
+		lines = append(lines, fmt.Sprintf("%s %s %q %v", h.Booking, h.What, h.Override, h.Rewrite))
+	}
+	same(t, lines, []string{
+		`a:1 booked "" false`, `a:2 booked "lives at risk" false`, `a:3 booked "" false`, `a:2 diverted "" false`, `a:4 booked "the town" false`,
+		`a:1 cancelled "" true`, `a:4 cancelled "" false`, `a:3 amended "no relief" true`,
+	})
+}
+
 // A midReturn has no log yet, and some writes in its view.
 type midReturn struct {
 	*sessionLog

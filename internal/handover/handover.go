@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/fold"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
@@ -48,6 +49,10 @@ type Item struct {
 	Commit       bayou.CSN // zero while tentative
 	At           uint32    // when it was committed, or else accepted, in seconds since 1970
 	Note, Reason string    // that the write gave its booking, and itself
+
+	// Like Reason, these are known only where the write's request is.
+	Override string // why it set the duty limits aside
+	Rewrite  bool   // it also changes time that is over
 }
 
 // A Query selects items. What is empty matches any.
@@ -216,16 +221,27 @@ func (q *Query) hasLabels(l schema.Labels) bool {
 }
 
 func itemsOf(r *replica.Record) (items []Item) {
-	common := Item{Commit: r.Commit, At: r.At}
+	common, request := Item{Commit: r.Commit, At: r.At}, new(booking.Request)
 	if r.Pending {
 		return nil
 	} else if r.Request != nil {
 		common.At, common.Reason = cmp.Or(r.At, r.Request.Accepted), r.Request.WriteNote
+		request = r.Request.WithStepIDs(r.ID)
 	}
-	return appendItems(nil, common, r.ID, r.Row())
+	return appendItems(nil, common, request, r.ID, r.Row())
 }
 
-func appendItems(items []Item, common Item, id, result string) []Item {
+// stepOf returns the request of a plan's step, or an empty one if that is not known.
+func stepOf(plan *booking.Request, id string) *booking.Request {
+	for i := range plan.Steps {
+		if plan.Steps[i].ID == id {
+			return &plan.Steps[i].Request
+		}
+	}
+	return new(booking.Request)
+}
+
+func appendItems(items []Item, common Item, request *booking.Request, id, result string) []Item {
 	var res schema.Result
 	if res.Decode(result) != nil {
 		return items
@@ -234,7 +250,7 @@ func appendItems(items []Item, common Item, id, result string) []Item {
 	for i := range res.Effects {
 		e, item := &res.Effects[i], common
 		if e.Kind == schema.Step {
-			items = appendItems(items, common, e.Of, e.Note)
+			items = appendItems(items, common, stepOf(request, e.Of), e.Of, e.Note)
 		}
 		if e.Kind != schema.PutBooking {
 			continue
@@ -251,6 +267,9 @@ func appendItems(items []Item, common Item, id, result string) []Item {
 			item.What = Booked
 		default:
 			item.What = Amended
+		}
+		if item.What != Refused && item.ID == cmp.Or(request.Booking, id) {
+			item.Override, item.Rewrite = request.Override, request.Rewrite
 		}
 		if item.What != "" && (item.What != Refused || len(item.Was) > 0) {
 			items = append(items, item)

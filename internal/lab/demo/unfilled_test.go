@@ -101,6 +101,17 @@ func TestDispatchGetsThroughAReturnInTwoActions(t *testing.T) {
 	}
 }
 
+func TestAHandoverShowsOverridesAndErasures(t *testing.T) {
+	r := newRig(t, oneOffice)
+	overriding := booking("Engine 41", "Cedar", "T-14", hour(6), hour(7))
+	overriding.Book.Override = "lives at risk"
+	id, _, _ := r.bookUnderWay("T-31")
+	r.write(dispatcher, office, overriding, client.Write{Cancel: &client.Cancel{Booking: id, Rewrite: true}})
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Handover")
+	dispatch.sees("#handover-list", `Booked T-14[^]*overrides the duty limits: “lives at risk”[^]*Erased T-31 .* from the record`)
+}
+
 func TestAHandoverFindsACancelledBookingWithItsReason(t *testing.T) {
 	r := newRig(t, oneOffice)
 	made := r.write(engine, office, booking("Engine 41", "Cedar", "T-14", hour(6), hour(7)), booking("Engine 41", "Cedar", "T-31", hour(6), hour(12)))

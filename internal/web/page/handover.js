@@ -44,10 +44,11 @@ async function load() {
 }
 
 /** @param {Happening} happening */
-function deed({ what, was, now, asked = [] }) {
+function deed({ what, was, now, asked = [], rewrite }) {
   const [had, has] = [slotsWords(was), slotsWords(now)];
   if (what === 'booked') return `Booked ${has}`;
   if (what === 'refused') return `Did not get ${askedWords(asked)}`;
+  if (rewrite) return what === 'cancelled' ? `Erased ${had || 'a booking'} from the record` : `Corrected the record of ${had || 'a booking'}${had === has ? '' : ` to ${has}`}`;
   if (what === 'amended') return had === has ? `Changed the details of ${has}` : `Changed ${had || 'a booking'} to ${has}`;
   return `${what === 'diverted' ? 'Diverted' : 'Cancelled'} ${had || 'a booking'}${has && `, which keeps ${has}`}`;
 }
@@ -56,7 +57,8 @@ function deed({ what, was, now, asked = [] }) {
 const line = (happening) => h('tr', { class: 'card' },
   h('th', { scope: 'row' }, dotted(moment(happening.at), happening.by), ' ', happening.state !== 'committed' && badge(happening)),
   h('td', {}, dotted(crewOf(happening), happening.incident, !happening.request?.includes(':') && happening.request)),
-  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(whyNot(happening.now?.length ? 'The first choice' : 'It', { cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`)))),
+  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(whyNot(happening.now?.length ? 'The first choice' : 'It', { cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`))),
+    happening.override && h('p', { class: 'problem' }, `It overrides the duty limits: “${happening.override}”`)),
   h('td', {}, historyButton(happening.booking)));
 
 /** @param {Awaited<ReturnType<typeof load>>} answer */
