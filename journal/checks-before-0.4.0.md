@@ -70,3 +70,16 @@ The reader wrote none of these changes.
 
 Three later changes of `torture` were read too. Encoding an event before the record's lock is as strict, since its time is still taken under the lock. So is dropping idle connections after 5 s, which avoids a race of HTTP and excuses no answer.
 But its README now suggests 300 writes a second for a run of 30 minutes, where it had 3,000. That is **a lighter workload**, so a clean run at 300 says nothing of the runs at 3,000 that have failed.
+
+## The reading of those mends
+
+Another reader, who wrote none of them, read the tightened judges and the remaining changes. All were as strict but one, which now is.
+
+| change | verdict |
+|-|-|
+| The excuses for a `told` and for `over_limit` in `check` (9b357db7) | **Stricter.** Each new condition implies the old one. The old one looked only at a booking's first `told`, but one client sends them in turn, so no later one excuses more. No lie is gone, and one is new. |
+| Imported attributes, and good queries for warnings (09b427d0) | **Stricter.** Every case still compares its rows and what was ignored. It now also compares each row's attributes, and demands none where the file has none. The queries only add. |
+| The tests of lone replicas and of long lists (54756280) | **Stricter.** A list had to be whole 11 s after it last grew, and must now be whole at once while a rollback is possible. An invitation needs level 5 in place of upgraded voters, and a new test shows that with the real 0.3.1. The cost of a new key is still judged at level 5, as it was. Below that it grows with the list, as in 0.3.1. |
+| The test of epochs (91c60cc6) | **Stricter about order, and looser in one point.** We made four faults in `session/line.go`, and the package's tests caught three. A session's first epoch could be 2, which the rules take for an earlier edit, and only the old test had pinned it. A new one does. |
+| The 16 reproductions that back up after an archive | **As strict.** They differ from the originals by that call and its import alone. Two never demand that the base has come, nor did they before. We ran those, and both saw it come within their limits, while writes went on. Six others make an archive. Two of those wait for a base, but only under options that are off in the usual run. |
+| The two reproductions of a stopped replica, now for 0.3.1 | **Stricter.** They first demand that the old replica has stopped. The one on covers then allows none at all, beside its old check. |
