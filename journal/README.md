@@ -279,6 +279,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [stories](stories.md): the property test of the timesheet and of requests, whose judge knows only what the crews were told.
 - [which-answer-was-heard](which-answer-was-heard.md): a copy records a declared retry and a wait, so that the timesheet need not guess.
 - [splitting-the-rules](splitting-the-rules.md): only CEL separates cleanly from `booking`.
+- [splitting-state](splitting-state.md): which structures left `state`, and the figures that keep precedents and receipts in the overlay.
 - [three-alarms](three-alarms.md): a missed change, a silent stream and an unlisted request, provoked again without their records.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [long-runs-that-go-on](long-runs-that-go-on.md): why long fault runs stood still, and how an overload looked like a fault.

@@ -1,6 +1,6 @@
 # Deciding only what has changed
 
-**Decision.** When a view is built again, a waiting write keeps its last result unless something that it had read has changed (`bayou/precedents.go`, `state/footprint.go`, `state/drift.go`).
+**Decision.** When a view is built again, a waiting write keeps its last result unless something that it had read has changed (`bayou/precedents.go`, `state/footprint`).
 So the rules run on clashes, and the view is still exactly that of a whole replay. Each replica works that out by itself, and believes no hub.
 
 **Figure.** In a connected camp the rules run 1.1 to 1.6 times for each write, where they ran 5.6 times. The view takes 40 to 47% less processor time. In a busy camp on a bad day it gains little, and in a flood there it loses a tenth.

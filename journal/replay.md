@@ -1,6 +1,6 @@
 # Replay everything, or only what was touched
 
-**Decision.** A commit makes the whole tentative view stale, and every tentative write is run again when somebody looks; see [one overlay](four-rules.md#one-overlay).
+**Decision.** A commit makes the whole tentative view stale, and the view is built again when somebody looks; see [one overlay](four-rules.md#one-overlay). At first that ran every tentative write again. Since [precedents](precedents.md), a short tail runs only those whose inputs have changed.
 This entry is about the *layer*, which ran only the writes that a commit had touched.
 
 **Figure.** In a connected camp the layer ran each write 1.08 times instead of 21.2, for some 1,200 lines of code. On a tail of 200,000 writes it lost to running everything.
