@@ -101,6 +101,18 @@ func TestDispatchGetsThroughAReturnInTwoActions(t *testing.T) {
 	}
 }
 
+func TestChoosingForARequestDoesNotDoubtItsOwner(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.write(hotshots, office, booking("Hotshots 7", "", "T-14", hour(6), hour(12)))
+	must(r.client(engine, office).Submit(t.Context(), booking("Engine 41", "Cedar", "T-14", hour(6), hour(12))))
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.press("Choose…")
+	dispatch.sees("#reaches.quiet", "e41 owns this request")
+	dispatch.enter("#booking [name=for]", "e14")
+	dispatch.sees("#reaches.problem", "no booking made by “e14”")
+}
+
 func TestAHandoverShowsOverridesAndErasures(t *testing.T) {
 	r := newRig(t, oneOffice)
 	overriding := booking("Engine 41", "Cedar", "T-14", hour(6), hour(7))

@@ -21,10 +21,11 @@ export function meetOwners(bookings) {
 }
 
 /**
- * reachOf says whom a booking for some name would reach.
- * @type {(name: string, crew: string) => { sure: boolean, words: string }}
+ * reachOf says whom a booking for some name would reach. requester is the owner of the request that it fills, if any.
+ * @type {(name: string, crew: string, requester?: string) => { sure: boolean, words: string }}
  */
-export function reachOf(name, crew) {
+export function reachOf(name, crew, requester) {
+  if (name && name === requester) return { sure: true, words: `${name} owns this request, so it will have the booking, and be told of every change.` };
   if (known.has(name)) return { sure: true, words: `${name} will have it among its bookings, and be told of every change.` };
   const likely = [...known].find(([other, itsCrew]) => (name && fold(other) === fold(name)) || (crew && fold(itsCrew) === fold(crew)));
   const hint = likely ? ` Do you mean ${likely[0]}?` : '';
