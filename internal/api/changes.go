@@ -170,9 +170,11 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 		was, tentative := slices.Clone(c.Was), c.Tentative || b.Tentative
 		for i := range c.Joined {
 			other := &c.Joined[i]
-			was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s schema.Slot) bool {
-				return slices.ContainsFunc(was, func(known schema.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
-			})...)
+			if other.Booking != b.ID || !schema.SameSlots(other.Was, other.Now) { // a refill that was told is no loss
+				was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s schema.Slot) bool {
+					return slices.ContainsFunc(was, func(known schema.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
+				})...)
+			}
 			if mark := markAsSent(new(changes.AckTokenOf(other, uint64(readAt)))); len(sent.Mark)+len(mark) < joinedMarkMax {
 				sent.Mark += markSeparator + mark
 			}

@@ -143,6 +143,15 @@ func TestARefilledLossIsOneChangeAndOneMarkEndsIt(t *testing.T) {
 	same(t, s.told(own), []string{"a:2 diverted [T-1]>[]", "f:3 cancelled [T-2]>[]", "a:3 diverted [T-1]>[]"})
 }
 
+func TestARefillThatWasToldIsNotAmongWhatWasLost(t *testing.T) {
+	s, own := newVoter(t), client.Filter{Owner: "ana"}
+	divert := book("x:1", "T-1", 1, 2)
+	divert.Book.Divert = []string{"a:1"}
+	s.commit(numbered("a:1", "T-1", 1, 2, "ana", "Cedar", "E-1"), divert, numbered("f:1", "T-2", 1, 2, "ana", "Cedar", "E-1"))
+	same(t, s.MarkTold(t.Context(), must(client.Collect(s.Changes(t.Context(), own)))), nil)
+	same(t, s.told(own), []string{"a:1 refilled [T-1]>[T-2]f:1"})
+}
+
 // BenchmarkAfterAReturn times the lists at a voter with 200,000 bookings of one shift, of which a fifth were diverted and have been filled again.
 func BenchmarkAfterAReturn(b *testing.B) {
 	const fleet, bookings = 4900, 200_000

@@ -48,6 +48,9 @@ func Now(c client.Change, zone *time.Location) string {
 // Was words what its owner took it to hold, and what the owner had asked for if there is nothing else to name it by.
 func Was(c client.Change, zone *time.Location) string {
 	was := Slots(c.Was, zone)
+	if c.Kind == client.ChangeGained && c.ToldBy != "" && was == Slots(c.Now, zone) { // what dispatch has told counts as an answer
+		was = Slots(nil, zone)
+	}
 	if len(c.Was) == 0 && (c.Kind == client.ChangeArchived || c.Kind == client.ChangePending) {
 		was = "something or nothing"
 	}

@@ -89,3 +89,13 @@ func TestAChangeSaysNoMoreThanIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAGainThatWasToldHadNothingBefore(t *testing.T) {
+	start := time.Date(2027, 8, 3, 14, 0, 0, 0, time.UTC)
+	slots := []client.Slot{{Resource: "T-14", Start: start, End: start.Add(time.Hour)}}
+	for kind, want := range map[client.ChangeKind]string{client.ChangeGained: "nothing", client.ChangeAmended: Slots(slots, time.UTC)} {
+		if was := Was(client.Change{Kind: kind, Was: slots, Now: slots, ToldBy: "dana"}, time.UTC); was != want {
+			t.Errorf("a change that is %s had %q; want %q", kind, was, want)
+		}
+	}
+}

@@ -7,6 +7,18 @@ import (
 	"emberline/internal/trust"
 )
 
+func TestABookingThatWasToldByRadioIsStillGained(t *testing.T) {
+	r := newRig(t, oneCamp)
+	assigned := booking("Engine 41", "", "T-14", hour(6), hour(18))
+	assigned.Book.For = engine
+	r.write(dispatcher, office, assigned)
+	dispatch, crew := r.open(dispatcher, office), r.open(engine, engineLaptop)
+	dispatch.press("Not seen")
+	dispatch.pressLike("^Engine 41: 1 gained")
+	dispatch.press("I have told them")
+	crew.sees("#change-list li", "^GAINED[^]*You now have T-14[^]*dispatch has called you")
+}
+
 func TestDispatchRecordsThatItHasToldACrewInADarkCamp(t *testing.T) {
 	r := newRig(t, oneCamp)
 	made := r.write(engine, office, booking("Engine 41", "", "T-14", hour(6), hour(18)))

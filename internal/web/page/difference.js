@@ -5,7 +5,7 @@ import { getAll } from './api.js';
 import { isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string, choice?: number }} Slot */
-/** @typedef {{ booking: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string }} Change */
+/** @typedef {{ booking: string, kind?: string, told_by?: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string }} Change */
 
 /** @type {(a: Slot, b: Slot) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
@@ -85,11 +85,17 @@ export const readOutages = (window = { from: thisMinute() }) => getAll('/v1/outa
 export const isHit = (outages, booking, slot) => outages.some((each) => each.id === booking && each.resource === slot.resource && overlap(each, slot));
 
 /**
+ * asNews undoes what a call by radio does to a gain. The call counts as an answer, so the replica lists its slots under `was` too.
+ * @type {(change: Change) => Change}
+ */
+export const asNews = (change) => (change.kind === 'gained' && change.told_by && !without(change.was, change.now).length && !without(change.now, change.was).length ? { ...change, was: [] } : change);
+
+/**
  * withBroken adds to each change the slots that are out of service. A unit whose hours have all been worked does not count.
  * @type {(changes: Change[]) => Change[]}
  */
 export const withBroken = (changes) => changes.map((change) => {
   const broken = change.now.filter((_, i) => change.slots_out_of_service?.includes(i));
-  return { ...change, broken, out_of_service: broken.length > 0 };
+  return { ...asNews(change), broken, out_of_service: broken.length > 0 };
 });
 
