@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
@@ -90,6 +91,7 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	case len(c.Resources) > 0 && len(c.Resources) != len(o.Needs):
 		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(o.Needs), o.Request))
 	case len(c.Resources) > 0 || len(c.Divert) > 0 || c.Override != "":
+		c.warnOfOtherKinds(ctx, d, o.Unfilled)
 		o.Book = c.bookAsNamed(d, o.Unfilled)
 	case o.Divert != nil:
 		return nil, exitError{exitRejected, errors.New(phrase.Plain("it gets " + offerWords(o)))}
@@ -105,6 +107,26 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	}
 	o.Book.Keep, o.Book.Note, o.Book.Divert, c.Urgent = nil, c.Note, c.Divert, c.Urgent || o.Urgent // the client sets keep
 	return o.Book, nil
+}
+
+// warnOfOtherKinds is needed because a request asks for what its last book did, even if that was refused.
+func (c *fillCmd) warnOfOtherKinds(ctx context.Context, d *desk, u client.Unfilled) {
+	kindOf := func(unit string) string {
+		r, _ := d.Resource(ctx, unit) // the book reports a unit that is unknown
+		return r.Kind
+	}
+	for i, unit := range c.Resources {
+		var wanted string
+		if n := u.Needs[i]; n.Resource != "" {
+			wanted = kindOf(n.Resource)
+		} else if len(n.Else) > 0 {
+			wanted = n.Else[0].Kind
+		}
+		if named := kindOf(unit); named != "" && wanted != "" && !fold.Same(named, wanted) {
+			fmt.Fprintln(os.Stderr, phrase.Plain(fmt.Sprintf("emberline: warning: %s is of the kind %s, and %s asks for %s. Even if this is refused, the request is now for %[2]s. "+
+				"If it is refused, a fill with a unit of the kind %[4]s undoes that.", unit, named, u.Request, wanted)))
+		}
+	}
 }
 
 // bookAsNamed asks for the units that the user has named, or else for the request's own.

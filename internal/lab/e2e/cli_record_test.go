@@ -9,6 +9,18 @@ import (
 	"emberline/internal/trust"
 )
 
+func TestAFillWithAUnitOfAnotherKindSaysWhatThatDoes(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	dispatch := l.as("hq", trust.Dispatcher, "voter-1")
+	dispatch.expect("book H-1"+thatDay+"--wait", 0)
+	dispatch.expect("book T-14"+thatDay+"--wait", 0)
+	dispatch.expect("book H-1"+thatDay+"--for h7 --incident Cedar --request A-5 --wait", 3)
+	dispatch.expect("fill A-5 T-14 --wait", 3, "T-14 is of the kind tender, and A-5 asks for helicopter. Even if this is refused, the request is now for tender")
+	dispatch.expect("unfilled", 0, "A-5 +Cedar +T-14")
+	dispatch.expect("fill A-5 H-1 --wait", 3, "now for helicopter")
+	dispatch.expect("unfilled", 0, "A-5 +Cedar +H-1")
+}
+
 func TestDispatchFillsWhatACampCouldNotGet(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
