@@ -121,14 +121,24 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (w
 			if takes, has := schema.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
 				warnings = append(warnings, Warning{
 					Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
-					Text: fmt.Sprintf("%s has %s hours from %s to travel %d km from %s to %s, which takes %s hours at %g km/h.",
-						unit.ID, has.Hours(), moment(last.End), (metres+500)/1000, from.Name, to.Name, takes.Hours(), speed),
+					Text: fmt.Sprintf("%s has %s from %s to travel %d km from %s to %s, which takes %s at %g km/h.",
+						unit.ID, length(has), moment(last.End), (metres+500)/1000, from.Name, to.Name, length(takes), speed),
 				})
 			}
 		}
 		last, from = c, to
 	}
 	return warnings
+}
+
+func length(m schema.Minute) string {
+	switch {
+	case m == 1:
+		return "1 minute"
+	case 0 < m && m <= 60:
+		return fmt.Sprintf("%d minutes", m)
+	}
+	return m.Hours() + " hours"
 }
 
 // excesses gives one warning for each limit and each run of slots that pass it, of those that overlap a window.

@@ -3,6 +3,7 @@ package warn
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -68,6 +69,9 @@ func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 	o.register("Oak", 45) // 111 km, or 66 minutes
 	expect(t, All(o, always), "too_far [w:2 w:3] 1100-1130 by 36")
 	expect(t, OfBooking(o, first), "too_far [w:2 w:3] 1100-1130 by 36")
+	if text := All(o, always)[0].Text; !strings.Contains(text, "has 30 minutes from") || !strings.Contains(text, "takes 1.1 hours at") {
+		t.Errorf("it says: %s", text)
+	}
 	expect(t, OfBooking(o, last))
 	expect(t, All(o, schema.Window{Start: 1200, End: 2000}))
 	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{ID: "T", Kind: "tender", Attributes: schema.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
