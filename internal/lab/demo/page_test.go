@@ -2,6 +2,7 @@ package demo
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"emberline/client"
@@ -18,7 +19,12 @@ func startDemo(t *testing.T) (r rig, pages []page) {
 
 func TestDemoEndsAtTheSummary(t *testing.T) {
 	r, pages := startDemo(t)
+	var told strings.Builder
+	r.Out = &told
 	r.ok(r.tell(t.Context()))
+	if !strings.Contains(told.String(), "T-14 for 14:00-18:00 UTC") || !strings.Contains(told.String(), "booked T-14 14:00-18:00 UTC") {
+		t.Errorf("the story's times have no zone:\n%s", &told)
+	}
 	crew := openTab(t, r.browser, pages[0].URL)
 	crew.sees("#summary", `Your bookings have changed: 1 lost, 1 moved\.`)
 	crew.sees("#change-list li:first-child", `You had AT-101\. It was booked first by h7\. You have nothing[^]*Rebook with AT-102`)

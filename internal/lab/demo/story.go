@@ -110,7 +110,7 @@ func (s *story) cut(context.Context) error {
 }
 
 func (s *story) engineBooks(ctx context.Context) error {
-	s.say("In camp 1, Engine 41 books tender T-14 for 14:00-18:00.")
+	s.say("In camp 1, Engine 41 books tender T-14 for 14:00-18:00 UTC.")
 	s.add("Failing that it wants T-15, or else the nearest tender within 20 km.")
 	need := s.need("T-14", 14, 18, client.Fallback{Resource: inWorkshop}, client.Fallback{Kind: "tender", WithinKM: 20})
 	if err := s.book(ctx, engineLaptop, engineTender, need); err != nil {
@@ -162,7 +162,7 @@ func (s *story) plan(ctx context.Context) error {
 }
 
 func (s *story) hotshotsBook(ctx context.Context) error {
-	s.say("In camp 2, Hotshots 7 want the same three for 15:00-19:00, and would take another helicopter.")
+	s.say("In camp 2, Hotshots 7 want the same three for 15:00-19:00 UTC, and would take another helicopter.")
 	err := errors.Join(
 		s.book(ctx, hotshotLaptop, hotshotTender, s.need("T-14", 15, 19)),
 		s.book(ctx, hotshotLaptop, hotshotHelicopter, s.need("H-1", 15, 19, client.Fallback{Kind: "helicopter", WithinKM: 50})),
@@ -277,7 +277,7 @@ func (s *story) add(format string, args ...any) {
 func (s *story) show(replica string, r client.Result) {
 	line := fmt.Sprintf("%-15s  %-14s  %-9s  %s", replica, r.ID, r.State, r.Outcome)
 	for _, slot := range r.Slots {
-		line += fmt.Sprintf(" %s %s-%s", slot.Resource, slot.Start.Format("15:04"), slot.End.Format("15:04"))
+		line += fmt.Sprintf(" %s %s-%s", slot.Resource, slot.Start.UTC().Format("15:04"), slot.End.UTC().Format("15:04 MST"))
 		if slot.Choice > 0 {
 			line += fmt.Sprintf(", fallback %d", slot.Choice)
 		}
