@@ -31,6 +31,7 @@ type Replica struct {
 	Role      string  `json:"role"`
 	Lone      bool    `json:"lone,omitzero" doc:"It is a site by itself. Its role is laptop."`
 	Retired   bool    `json:"retired,omitzero" doc:"It has said that the voters have all its writes, and that it will not run again."`
+	Revoked   bool    `json:"revoked,omitzero" doc:"Its key is revoked."`
 	Version   string  `json:"version" doc:"The name of its release. Empty if there is no word of it; the numbers are then 0, but for silent_s."`
 	LevelMax  uint8   `json:"level_max" doc:"The highest rules level that it supports."`
 	Commit    uint64  `json:"commit"`

@@ -65,7 +65,9 @@ func replicaRows(replicas []client.Replica) [][]string {
 	rows := [][]string{{"NAME", "SITE", "RELEASE", "HIGHEST LEVEL", "LAST HEARD", "BEHIND", "TENTATIVE", "PROBLEMS"}}
 	for _, r := range replicas {
 		waiting := fmt.Sprint(r.Tentative)
-		if r.Retired {
+		if r.Revoked {
+			waiting = "revoked"
+		} else if r.Retired {
 			waiting = "retired"
 		} else if r.Tentative > 0 {
 			waiting += ", for " + wholeSeconds(r.WaitedS)

@@ -65,7 +65,7 @@ func (o *operator) replicas() []client.Replica {
 	list := make([]client.Replica, len(fleet))
 	for i, r := range fleet {
 		list[i] = client.Replica{
-			Name: r.Name, Site: r.Site, Role: r.Role.String(), Lone: r.Lone(), Retired: r.HasRetired(), Version: r.Release, LevelMax: uint8(r.Level),
+			Name: r.Name, Site: r.Site, Role: r.Role.String(), Lone: r.Lone(), Retired: r.HasRetired(), Revoked: r.Revoked, Version: r.Release, LevelMax: uint8(r.Level),
 			Commit: uint64(r.Commit), Lag: uint64(r.Lag), Tentative: int(r.Tentative), WaitedS: r.Waited.Seconds(), SilentS: r.Ago.Seconds(),
 			Problems: problemsOf(r, level, now),
 		}

@@ -153,9 +153,10 @@ func (r Reporter) Keys() (keys []KeyStatus) {
 // A FleetEntry is a replica as last heard of.
 type FleetEntry struct {
 	wire.Report
-	Lag    bayou.CSN     // how far it then was behind the commits that are here now
-	Gone   bool          // it is retired or revoked, or a voter that has been removed
-	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
+	Lag     bayou.CSN // how far it then was behind the commits that are here now
+	Revoked bool
+	Gone    bool          // it is retired or revoked, or a voter that has been removed
+	Waited  time.Duration // the age of its oldest tentative write then, by the wall clocks
 }
 
 // Replicas lists this replica and all that it has heard of. One that is known only as an
@@ -168,7 +169,8 @@ func (r Reporter) Replicas() (list []FleetEntry) {
 	now, list := r.Wall(), make([]FleetEntry, 0, r.census.Len()+1)
 	add := func(report wire.Report) {
 		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
-		e.Gone = e.HasRetired() || !e.Lone() && (r.db.revocations.Barred().Revoked(auth.Key{Credential: report.Credential()}) || r.members.roster.HasRemoved(e.Key))
+		e.Revoked = !e.Lone() && r.db.revocations.Barred().Revoked(auth.Key{Credential: report.Credential()})
+		e.Gone = e.HasRetired() || e.Revoked || !e.Lone() && r.members.roster.HasRemoved(e.Key)
 		if e.Oldest != 0 {
 			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
 		}

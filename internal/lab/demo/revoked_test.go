@@ -1,9 +1,11 @@
 package demo
 
 import (
+	"slices"
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
 
@@ -33,4 +35,20 @@ func TestRevocationInBrowser(t *testing.T) {
 
 	r.write("admin", office, client.Write{Revoke: &client.Revoke{Replica: by.Replica}})
 	crew.sees("#banner", "Don’t book on this machine.*revoked")
+}
+
+func TestSitesSaysThatALostVoterIsRevoked(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 3})
+	r.tokens["admin"] = r.lab.Token
+	const lost = "voter-3"
+	admin := r.client("admin", office)
+	voters := must(admin.Voters(t.Context())).Voters
+	key := voters[slices.IndexFunc(voters, func(v client.Voter) bool { return v.Name == lost })].Key
+	must(admin.RemoveVoter(t.Context(), lost))
+	r.ok(r.lab.Kill(lost))
+	r.write("admin", office, client.Write{Revoke: &client.Revoke{Replica: key}})
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Sites")
+	dispatch.sees("#site-table tr", lost+".*Revoked")
+	dispatch.seesNo("#site-table tr", lost+".*!")
 }

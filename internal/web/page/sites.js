@@ -47,8 +47,9 @@ function camp({ links }) {
 // machines lists first those that need looking after.
 function machines(replicas, { sites = [] }, leftOut) {
   const dark = new Set(sites.filter(isDark).map(({ site }) => site));
-  const line = ({ name, site, lone, version, silent_s: ago, lag, tentative, waited_s: waited, problems = [] }) => {
+  const line = ({ name, site, lone, revoked, version, silent_s: ago, lag, tentative, waited_s: waited, problems = [] }) => {
     const silent = ago > SILENT_S || dark.has(site);
+    if (revoked) return row(false, name, site, version, `${duration(ago)} ago`, '', '', 'Revoked');
     if (!version) return row(silent, name, site, 'unknown', `${duration(ago)} ago`, 'unknown', 'unknown', '');
     return row(problems.length > 0, name, site, version, silent ? `${lone ? '' : '! '}${duration(ago)} ago` : 'In touch', count(lag, 'commit'),
       count(tentative, 'update') + (tentative > 0 && waited > WAITED_S ? `, for ${duration(waited)}` : ''), problems.map(({ text }) => `! ${text}`).join('; '));
