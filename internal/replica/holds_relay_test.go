@@ -85,6 +85,7 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 	renamed := func(m wire.Laptops) wire.Laptops { m.List = append(wire.Census{invented[0]}, invented...); return m }
 	earlierRun := signed(hq, true)
 	earlierRun.Stream++
+	earlierRun.Credentials = []byte(hq.Proofs.Vouch(earlierRun.Stream).Text)
 	earlierRun.Signature = hq.Proofs.Sign(earlierRun.Statement())
 
 	book := string(post.Tail.Note(notes.Keeper))
