@@ -10,7 +10,7 @@ limit_minutes=$((cores >= 16 ? 40 : 240))
 computing_stages=()
 
 # These packages only compute, on a simulated clock. All others count as running on the wall clock.
-computing='/internal/(bayou|booking|commit|replica|state|wire/column|lab/sim)$'
+computing='/internal/(bayou|booking|commit|replica|(schema|state)(/[a-z]+)?|wire/column|lab/sim)$'
 
 # share N prints the Nth part of the cores, but at least two.
 share() { echo $((cores / $1 > 2 ? cores / $1 : 2)); }
