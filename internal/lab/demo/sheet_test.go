@@ -106,7 +106,7 @@ func TestSitesSumsUpLoneReplicasAndFindsOne(t *testing.T) {
 	dispatch.press("Sites")
 	dispatch.sees("#site-table tr", `^2 lone replicas\s+2 in touch`)
 	dispatch.sees("#site-table h3", `^3 machines, 1 to look after$`)
-	dispatch.sees("#site-table tr", `^voter-1\s.*! it has not been backed up`)
+	dispatch.sees("#site-table tr", `^voter-1\s.*! it has no backup from the last two days`)
 	dispatch.page.MustElement("#site-find").MustInput("CK-2")
 	dispatch.sees("#site-table h3", `^1 machine$`)
 	dispatch.sees("#site-table tr", `^truck-2\s+truck-2\s.*In touch`)

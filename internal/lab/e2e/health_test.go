@@ -27,7 +27,7 @@ func TestAnOfficeSeesWhoNeedsSomebody(t *testing.T) {
 		`hq$ printf 'id,kind,lat,lon\nT-14,tender,44,-121\n' > fleet.csv && emberline import fleet.csv --wait`,
 		"hq$ emberline replicas\ne41@ridge\nt1",
 	))
-	says("replicas --problems", "it has not been backed up", "need somebody: 1;", "exit 10")
+	says("replicas --problems", "it has no backup from the last two days", "need somebody: 1;", "exit 10")
 	a.follow(console("hq$ emberline backup hq.backup", "hq$ systemctl stop emberline", "hq$ systemctl start emberline"))
 	says("replicas --problems", "No replica is known to need anybody. exit 0")
 
