@@ -98,7 +98,7 @@ func TestDemo(t *testing.T) {
 		"e41-tablet.by=e41:207 tentative booked T-14",
 		"h7-laptop:88 committed booked T-14",
 		"e41-tablet.by=e41:207 committed booked T-22",
-		"e41-tablet.by=e41:208 tentative booked H-1 14:00-18:00, covered by the hold",
+		"e41-tablet.by=e41:208 tentative booked H-1 14:00-18:00 UTC, covered by the hold",
 		"h7-laptop:89 committed booked H-2",
 		"e41-tablet.by=e41:208 committed booked H-1",
 		"div-c:12 tentative applied, alternative 0",
