@@ -309,6 +309,47 @@ func TestWhateverALaneReadsIsAsTheSerialDraftReadsIt(t *testing.T) {
 	}
 }
 
+// askingRules answer the write "ask" with the row of the request "lost", in that booking's chain.
+type askingRules struct{ *booking.Rules }
+
+func (a askingRules) Fork(r state.Reader, commit func(bayou.CSN) (id, body, result string)) bayou.Rules {
+	return askingRules{a.Rules.Fork(r, commit).(*booking.Rules)}
+}
+
+func (a askingRules) Subject(w *bayou.Write) string {
+	if w.ID == "ask" {
+		return "lost"
+	}
+	return a.Rules.Subject(w)
+}
+
+func (a askingRules) Decide(r state.Reader, w *bayou.Write) (string, int) {
+	if w.ID != "ask" {
+		return a.Rules.Decide(r, w)
+	}
+	q := r.Request("lost", schema.Labels{Owner: dispatcher.Name})
+	return (&schema.Result{Outcome: schema.Rejected, Cause: schema.CauseMalformed, By: fmt.Sprint(q.IsOpen(0), q.Setter)}).Encode(), 1
+}
+
+// Other overlays note which write has set a request's row, and the tables don't.
+func TestALaneSupposesARequestsRowAsTheTablesHaveIt(t *testing.T) {
+	var writes []*bayou.Write
+	add := func(id string, r booking.Request) {
+		r.By = dispatcher
+		writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(len(writes) + 1)}, ID: id, Body: r.Encode()})
+	}
+	book := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T", Window: schema.Window{Start: firstHour, End: firstHour + 60}}}}
+	add("put", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: "T", Kind: "tender", InService: true}})
+	add("won", book)
+	add("lost", book)
+	add("ask", book)
+	log := decideAll(t, memoryPast{}, askingRules{new(booking.Rules)}, bayou.Lanes{Count: 1, Check: true}, [][]*bayou.Write{writes[:1], writes[1:2], writes[2:]})
+	var res schema.Result
+	if stopAt(t, res.Decode(log[3].Result)); res.By != "true" {
+		t.Errorf("whether the request is open, and its setter: %q", res.By)
+	}
+}
+
 // primaryWrites returns all that the primary has committed.
 func (h *homecoming) primaryWrites() (writes []*bayou.Write) {
 	for _, b := range h.primary.blocks {

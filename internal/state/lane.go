@@ -57,7 +57,7 @@ func (l *Lane) reset() {
 	l.taken.Forget(l.granted)
 	learned := l.taken
 	l.Reset()
-	l.taken, l.tentative = learned, false
+	l.taken, l.tentative, l.isLane = learned, false, true
 }
 
 // Begin comes before the ith write of the round is decided. If that is the first of its chain, the lane forgets what it has supposed.

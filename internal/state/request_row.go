@@ -81,7 +81,7 @@ func (v *view) putRequest(c *change, was, q *schema.RequestRow) {
 func (v *view) putRequestAt(k ids.Key, c *change, was, q *schema.RequestRow) {
 	value := *q
 	value.Setter, value.Booking = "", ""
-	if o, overlaid := v.rows.(*Overlay); overlaid {
+	if o, overlaid := v.rows.(*Overlay); overlaid && !o.isLane {
 		if c.commit != 0 && was.Setter != "" && o.follows(was.Setter, c) {
 			return // this result has come ahead of the log, and a later write has set the row
 		}
