@@ -83,3 +83,18 @@ Another reader, who wrote none of them, read the tightened judges and the remain
 | The test of epochs (91c60cc6) | **Stricter about order, and looser in one point.** We made four faults in `session/line.go`, and the package's tests caught three. A session's first epoch could be 2, which the rules take for an earlier edit, and only the old test had pinned it. A new one does. |
 | The 16 reproductions that back up after an archive | **As strict.** They differ from the originals by that call and its import alone. Two never demand that the base has come, nor did they before. We ran those, and both saw it come within their limits, while writes went on. Six others make an archive. Two of those wait for a base, but only under options that are off in the usual run. |
 | The two reproductions of a stopped replica, now for 0.3.1 | **Stricter.** They first demand that the old replica has stopped. The one on covers then allows none at all, beside its old check. |
+
+## A tester's finds
+
+The tester wrote none of the product, read the last changes of behaviour, and tried them on real processes.
+
+**One epoch for each request (91c60cc6) was a regression, and is taken back.** Every library draws a new `CLIENT` when it starts, and the guide says to go on from the saved session. A script sent what such a program sends:
+
+| the saved session lacks | 0.3.1 | 91c60cc6 | now |
+|-|-|-|-|
+| three answered edits, in touch | the new edit stands | it is `superseded` | it stands |
+| the same, in a dark camp | it stands | it is `superseded` | it stands |
+| an edit whose answer was lost, and which commits last | it stands | it is undone | it stands |
+
+From one token, "another `CLIENT`, then its own" and "its own, then another" look the same, so only one can be right. Programs move on to a new `CLIENT` at each start, and seldom go back to an old one. The page and the command line keep theirs.
+[The fault that the change had mended](order-belongs-to-requests.md#a-lost-edit-superseded-a-later-one) is so a known issue again, with a test that is expected to fail.

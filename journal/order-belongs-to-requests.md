@@ -39,14 +39,16 @@ A base leaves out the tree of first edits, which gains an entry with each of a t
 A fault run (seed 4711, five voters) had one amend called superseded with no later change. The epoch then rose only when the `CLIENT` changed. The session had amended under A at epoch 1, and then under B, which got epoch 2 and whose answer was lost four times.
 The token so stayed at epoch 1, and the next amend under A got that. B's committed first, and superseded it.
 
-**Every request now takes the token's lines exactly one epoch further.** A lost request and the next one go on from one token, so they get the same epoch, and neither supersedes the other.
+**We tried the mend below, and [took it back](checks-before-0.4.0.md#a-testers-finds) before the release,** since it refused the edits of a program that had restarted.
+
+Every request took the token's lines exactly one epoch further. A lost request and the next one go on from one token, so they get the same epoch, and neither supersedes the other.
 
 | option | |
 |-|-|
 | Excuse it in the judge | Done at 0d8714ce and taken back, since the judge was then looser. |
 | The epoch rises with every edit | Our first idea, and it moves the bug. A lost batch of three edits reaches three epochs beyond the token, and supersedes the next edit under another `CLIENT`. |
 | The accepting replica's clock breaks ties | A lost edit at a fast replica would supersede later ones. |
-| **One epoch for each request** | Chosen. Counters order a batch of one `CLIENT`. A batch of several gets a second line of its own, which the token doesn't keep. |
+| **One epoch for each request** | Chosen at first. Counters order a batch of one `CLIENT`. A batch of several gets a second line of its own, which the token doesn't keep. |
 
 It gives something up. A lost edit under the token's own `CLIENT` used to precede the next one under another, by luck of the old rule. Now it can undo that one if it commits later, as the specification always allowed for a lost answer, and the crew is told.
 No rule gets both: "A is lost, then B" and "B is lost, then A" send the same two requests with the same token. Of the two ways to be wrong, we chose the one in which no edit is refused for a later one that doesn't exist.

@@ -125,7 +125,7 @@ func (v *vandal) token() string {
 	case 3:
 		s.Early = session.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
 	case 4:
-		s.Lines = append(s.Lines, schema.Line{ID: v.number(), Epoch: v.number()})
+		s.Lines = append(s.Lines, session.Line{Line: schema.Line{ID: v.number(), Epoch: v.number()}})
 	case 5:
 		if len(s.Tickets) > 0 { // it keeps its check, so the rest is read
 			t := &s.Tickets[v.IntN(len(s.Tickets))]

@@ -37,8 +37,8 @@ type offers struct {
 	unheard bool // the call is a retry, and no answer has arrived for any copy that the replica lacks
 
 	accepted uint32
-	follows  []bayou.Name // the session's waiting writes in other streams
-	placer   session.Placer
+	follows  []bayou.Name     // the session's waiting writes in other streams
+	first    *session.Session // the call's, as its edits take it further
 
 	decision decision // of the write at hand
 }
@@ -78,7 +78,9 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	if o.open {
 		o.setting.Committed = o.base()
 	}
-	o.placer = s.Placer(c.First, sv.mixesClients(c), sv.newLine)
+	if c.First != nil {
+		o.first = new(c.First.Clone())
+	}
 	if o.open && o.scratch == nil {
 		s.Saw(sv.db.view.Point().Commit)
 	}
@@ -234,7 +236,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	r.DrawSecret(tables, sv.Rand)
 	sv.holds.NameServer(r)
 	if r.HasLines(sv.db.level()) {
-		r.Lines = o.placer.Place(r.OrderID(w.id))
+		r.Lines = o.call.Session.Place(r.OrderID(w.id), o.first, sv.newLine)
 	}
 	if final { // so this copy decides nothing, and must not claim a cover that may be broken
 		return ""
@@ -255,21 +257,6 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
 	}
 	return ""
-}
-
-// mixesClients reports whether the writes of a call that take a place on the session's lines have several CLIENTs.
-func (sv *Service) mixesClients(c *WriteCall) bool {
-	last := ""
-	for i := range c.Writes {
-		if w := &c.Writes[i]; w.Request.HasLines(sv.db.level()) {
-			client := schema.ClientOf(w.Request.OrderID(w.ID))
-			if last != "" && client != last {
-				return true
-			}
-			last = client
-		}
-	}
-	return false
 }
 
 func (c *WriteCall) sending() booking.Sending {
@@ -361,7 +348,9 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 		if r.Keep && d.result == "" && w.ticket != "" && (d.heard == "" || d.heard.KeepsPending()) {
 			w.ticket = w.ticket.AsPending()
 		}
-		o.placer.Edited(r.OrderID(w.id), r.Lines)
+		if o.call.Session.Edited(r.OrderID(w.id), r.Lines); o.first != nil {
+			o.first.Edited(r.OrderID(w.id), r.Lines)
+		}
 	}
 	if !d.isNew {
 		if prior.own {

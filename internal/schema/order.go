@@ -9,13 +9,13 @@ import (
 	"emberline/internal/mem"
 )
 
-// A Line is a session's place in a run of edits that may still be waiting. The epoch rises with each request.
+// A Line is a session's place in a run of edits that may still be waiting. The epoch rises whenever the CLIENT changes.
 type Line struct{ ID, Epoch uint64 }
 
 // LinesMax is the most lines of one edit. It has several only after sessions were joined.
 const LinesMax = 64
 
-// FollowsAnother reports whether the line has had an earlier write, which may be under another CLIENT.
+// FollowsAnother reports whether the line has had an earlier write under another CLIENT.
 func (l Line) FollowsAnother() bool { return l.Epoch > 1 }
 
 // AppendLines appends a count and that many lines.

@@ -65,7 +65,7 @@ func decodeFirst(b []byte, extended bool) (s Session, err error) {
 		_, s.GivenUp = progress(sections.Text())
 	}
 	for _, n := range slices.Concat(s.GivenUp, s.Writes) {
-		s.Lines = append(s.Lines, booking.AfterOld(n))
+		s.Lines = append(s.Lines, Line{Line: booking.AfterOld(n)})
 	}
 	if has('c') {
 		var id uint64
@@ -76,8 +76,8 @@ func decodeFirst(b []byte, extended bool) (s Session, err error) {
 		count, covered := sections.Uint64(), []byte(sections.Text())
 		slices.Reverse(covered)
 		i := -1
-		s.Lines = slices.DeleteFunc(s.Lines, func(schema.Line) bool { i++; return i/8 < len(covered) && covered[i/8]>>(i%8)&1 == 1 })
-		s.Lines = append(s.Lines, booking.AfterOld(bayou.Name{Stream: bayou.Stream(id), Seq: firstSessionSeq + count}))
+		s.Lines = slices.DeleteFunc(s.Lines, func(Line) bool { i++; return i/8 < len(covered) && covered[i/8]>>(i%8)&1 == 1 })
+		s.Lines = append(s.Lines, Line{Line: booking.AfterOld(bayou.Name{Stream: bayou.Stream(id), Seq: firstSessionSeq + count})})
 	}
 	if has('u') {
 		count := int(sections.Byte())

@@ -3,110 +3,62 @@ package session
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/schema"
 )
 
-// Lines order a session's edits where their ids don't. A session begins a line with its first edit, and keeps it while
-// it has writes that may be waiting. It has several after a join, and each edit then records them all.
-//
-// Every request takes the token's lines exactly one epoch further, whatever its CLIENTs and however many edits it has. If its answer
-// is lost, the next request goes on from the same token and gets the same epoch. So a lost edit never supersedes a later one.
+// A Line orders a session's edits where their ids don't. Counters order the edits of one CLIENT, so the epoch need
+// rise only when the CLIENT changes. A session begins a line with its first edit, and keeps it while it has writes that may
+// be waiting. It has several after a join, and each edit then records them all.
+type Line struct {
+	schema.Line        // of its last edit
+	Client      uint32 // the hash of that edit's CLIENT, or zero if it had several last edits
+}
 
 // epochMax leaves room to count on from any epoch that a token gives.
 const epochMax = 1 << 62
 
-// A Placer puts the edits of one request after all the earlier ones of its session, and after each other.
-type Placer struct {
-	session *Session
-	given   []schema.Line // by the token
-	lines   []lastEdit    // that the next edit must follow
-	later   []schema.Line // begun since a retry was first sent, at epoch zero
-	mixed   bool
-	newLine func() uint64
-}
+func clientHash(id string) uint32 { return max(uint32(xxhash.Sum64String(schema.ClientOf(id))), 1) }
 
-// A lastEdit is the latest place on a line. Counters order the edits of one CLIENT, so those of one request share an epoch.
-type lastEdit struct {
-	schema.Line
-	client string // empty if no edit may share the place
-}
-
-// Placer begins a request. If that is mixed, which is to say that its edits have several CLIENTs, it orders those on a line of its own.
+// Place returns the lines and epochs that put a new edit after all the session's earlier ones.
 //
-// A client that sends edits again may say which session it first sent them in. They then get the place that they had
-// there, and come before all edits on the lines that have been begun since.
-func (s *Session) Placer(first *Session, mixed bool, newLine func() uint64) Placer {
-	p := Placer{session: s, given: slices.Clone(s.Lines), mixed: mixed, newLine: newLine}
+// A client that sends an edit again may say which session it first sent it in. The edit then gets the place that it had
+// there, and comes before all edits on the lines that have been begun since.
+func (s *Session) Place(id string, first *Session, newLine func() uint64) (place []schema.Line) {
+	client, from := clientHash(id), s
 	if first != nil {
-		p.given = first.Lines
-		for _, l := range s.Lines {
-			if !hasLine(first.Lines, l) && !booking.IsAfterOld(l) {
-				p.later = append(p.later, schema.Line{ID: l.ID})
-			}
-		}
+		from = first
 	}
-	for _, l := range p.given {
-		p.lines = append(p.lines, lastEdit{Line: l})
-	}
-	return p
-}
-
-// Place returns the lines and epochs of the next edit.
-func (p *Placer) Place(id string) (place []schema.Line) {
-	for _, l := range p.lines {
-		if l.client != schema.ClientOf(id) && !booking.IsAfterOld(l.Line) {
+	for _, l := range from.Lines {
+		if l.Client != client && !booking.IsAfterOld(l.Line) {
 			l.Epoch++
 		}
 		place = append(place, l.Line)
 	}
-	place = append(place, p.later...)
-	hasPlace := slices.ContainsFunc(place, func(l schema.Line) bool { return !booking.IsAfterOld(l) })
-	if !hasPlace || p.mixed && !slices.ContainsFunc(place, p.isOwn) {
-		place = append(place, schema.Line{ID: p.newLine(), Epoch: 1})
-	}
-	return newest(place)
-}
-
-// Edited adds an edit that has this place, so that later edits come after it. A retry may have another place than Place gave it.
-func (p *Placer) Edited(id string, place []schema.Line) {
-	// If a line of the request's own orders the next edit, that shares this one's epoch on the token's lines.
-	ownLine := slices.ContainsFunc(place, p.isOwn)
-	for _, l := range place {
-		if ownLine && isPlace(l) && hasLine(p.given, l) {
-			p.follow(lastEdit{Line: schema.Line{ID: l.ID, Epoch: l.Epoch - 1}})
-		} else if isPlace(l) {
-			p.follow(lastEdit{l, schema.ClientOf(id)})
+	if first != nil {
+		for _, l := range s.Lines {
+			if indexOf(first.Lines, l.ID) < 0 && !booking.IsAfterOld(l.Line) {
+				place = append(place, schema.Line{ID: l.ID})
+			}
 		}
 	}
+	if !slices.ContainsFunc(place, func(l schema.Line) bool { return !booking.IsAfterOld(l) }) {
+		place = append(place, schema.Line{ID: newLine(), Epoch: 1})
+	}
+	return place[max(len(place)-booking.LinesMax, 0):]
+}
 
-	// One common line puts the session's later edits after this one. To keep the others too would add one for each mixed request.
-	s := p.session
-	common := slices.ContainsFunc(place, func(l schema.Line) bool { return isPlace(l) && hasLine(s.Lines, l) })
+// Edited adds an edit that has this place, so that the session's later edits come after it.
+func (s *Session) Edited(id string, place []schema.Line) {
+	client := clientHash(id)
 	for _, l := range place {
-		if !common || hasLine(s.Lines, l) {
-			s.joinLine(l)
-		}
+		s.joinLine(Line{l, client})
 	}
+	s.boundLines()
 }
-
-// isOwn reports whether a line orders an edit, and is none of the token's.
-func (p *Placer) isOwn(l schema.Line) bool { return isPlace(l) && !hasLine(p.given, l) }
-
-func (p *Placer) follow(e lastEdit) {
-	switch i := slices.IndexFunc(p.lines, func(l lastEdit) bool { return l.ID == e.ID }); {
-	case i < 0:
-		p.lines = newest(append(p.lines, e))
-	case e.Epoch > p.lines[i].Epoch:
-		p.lines[i] = e
-	case e.Epoch == p.lines[i].Epoch && e.client != p.lines[i].client:
-		p.lines[i].client = ""
-	}
-}
-
-// isPlace reports whether an edit can both precede and follow others on a line.
-func isPlace(l schema.Line) bool { return l.Epoch > 0 && l.Epoch < epochMax && !booking.IsAfterOld(l) }
 
 // EndJoinedLines drops the lines of a session that has several, if all its writes are committed. Each of its overlapping
 // requests may begin one, and they would pile up for as long as the view is too far behind for Shorten.
@@ -117,21 +69,28 @@ func (s *Session) EndJoinedLines(committed func(bayou.Name) bool) {
 	}
 }
 
-func (s *Session) joinLine(l schema.Line) {
-	switch i := indexOf(s.Lines, l); {
+func (s *Session) joinLine(l Line) {
+	switch i := indexOf(s.Lines, l.ID); {
 	case l.Epoch >= epochMax:
 	case i < 0:
-		s.Lines = newest(append(s.Lines, l))
-	default:
-		s.Lines[i].Epoch = max(s.Lines[i].Epoch, l.Epoch)
+		s.Lines = append(s.Lines, l)
+	case l.Epoch > s.Lines[i].Epoch:
+		s.Lines[i] = l
+	case l.Epoch == s.Lines[i].Epoch && l.Client != s.Lines[i].Client:
+		s.Lines[i].Client = 0
 	}
 }
 
-// newest forgets the oldest lines. There are too many only if more first edits than booking.LinesMax have overlapped.
-func newest[L any](lines []L) []L { return lines[max(len(lines)-booking.LinesMax, 0):] }
+func (s *Session) joinLines(lines []Line) {
+	for _, l := range lines {
+		s.joinLine(l)
+		s.boundLines()
+	}
+}
 
-func hasLine(lines []schema.Line, l schema.Line) bool { return indexOf(lines, l) >= 0 }
+// boundLines forgets the oldest lines. There are so many only if more first edits than that have overlapped.
+func (s *Session) boundLines() { s.Lines = s.Lines[max(len(s.Lines)-booking.LinesMax, 0):] }
 
-func indexOf(lines []schema.Line, line schema.Line) int {
-	return slices.IndexFunc(lines, func(l schema.Line) bool { return l.ID == line.ID })
+func indexOf(lines []Line, id uint64) int {
+	return slices.IndexFunc(lines, func(l Line) bool { return l.ID == id })
 }

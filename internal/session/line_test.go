@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/schema"
 )
 
@@ -20,19 +22,9 @@ type edit struct {
 }
 
 func (s *Session) edit(id string, first *Session, random *rand.Rand) edit {
-	return s.batch(first, random, id)[0]
-}
-
-// batch makes the edits of one request.
-func (s *Session) batch(first *Session, random *rand.Rand, ids ...string) (edits []edit) {
-	mixed := slices.ContainsFunc(ids, func(id string) bool { return schema.ClientOf(id) != schema.ClientOf(ids[0]) })
-	p := s.Placer(first, mixed, random.Uint64)
-	for _, id := range ids {
-		e := edit{id, p.Place(id)}
-		p.Edited(id, e.place)
-		edits = append(edits, e)
-	}
-	return edits
+	e := edit{id, s.Place(id, first, random.Uint64)}
+	s.Edited(id, e.place)
+	return e
 }
 
 // precedes is the order of two edits with different CLIENTs.
@@ -66,66 +58,45 @@ func TestAnEditFollowsAllThatItsTokensHadAndPrecedesNone(t *testing.T) {
 	}
 }
 
-// One program sends batches under random CLIENTs, and half of the answers are lost.
-func TestALostEditFollowsNoLaterOne(t *testing.T) {
-	random := dice()
-	for round := range 200 {
-		var s Session
-		var answered, lost []edit
-		for n := range 12 {
-			var ids []string
-			for i := range 1 + random.IntN(4) {
-				ids = append(ids, fmt.Sprint([]string{"a:", "a:", "b:", "uuid-"}[random.IntN(4)], 10*n+i+1))
-			}
-			next := joined(t, s)
-			edits := next.batch(nil, random, ids...)
-			for i, e := range edits {
-				for _, x := range slices.Concat(lost, answered, edits[:i]) {
-					if schema.ClientOf(x.id) != schema.ClientOf(e.id) && (e.precedes(x) || !x.precedes(e) && !slices.ContainsFunc(lost, x.is)) {
-						t.Fatalf("round %d: %v is not after %v", round, e, x)
-					}
-				}
-			}
-			if random.IntN(2) == 0 {
-				lost = append(lost, edits...)
-			} else if s, answered = next, append(answered, edits...); len(s.Lines) != 1 {
-				t.Fatalf("round %d: the session has the lines %v", round, s.Lines)
-			}
-		}
-	}
-}
-
-func (x edit) is(y edit) bool { return x.id == y.id }
-
-func TestABatchOfOneClientSharesAnEpoch(t *testing.T) {
-	s := Session{Lines: []schema.Line{{ID: 7, Epoch: 3}}}
-	for _, e := range s.batch(nil, dice(), "a:1", "a:2", "a:3") {
-		same(t, e.place, []schema.Line{{ID: 7, Epoch: 4}})
-	}
-}
-
-// The rules take an epoch above 1 to mean that the session has made an earlier edit.
-func TestTheEpochCountsASessionsRequests(t *testing.T) {
+func TestTheEpochRisesOnlyWhenTheClientChanges(t *testing.T) {
 	var s Session
-	for i, id := range []string{"a:1", "a:2", "b:1", "a:3", "uuid"} {
-		same(t, s.edit(id, nil, dice()).place[0].Epoch, uint64(i+1))
+	var epochs []uint64
+	for _, id := range []string{"a:1", "a:2", "b:1", "b:2", "a:3", "uuid", "other"} {
+		epochs = append(epochs, s.edit(id, nil, dice()).place[0].Epoch)
+	}
+	same(t, epochs, []uint64{1, 1, 2, 2, 3, 4, 5})
+}
+
+// Every library draws a new CLIENT when it starts, and the session that was saved may lack the last run's last edits.
+func TestARestartedProgramFollowsTheEditsSinceItsSessionWasSaved(t *testing.T) {
+	var s Session
+	random := dice()
+	s.edit("a:1", nil, random)
+	saved := s.Clone()
+	var since []edit
+	for _, id := range []string{"a:2", "a:3", "a:4"} {
+		since = append(since, s.edit(id, nil, random))
+	}
+	next := saved.edit("b:1", nil, random)
+	for _, e := range since {
+		if !e.precedes(next) {
+			t.Errorf("%v is not after %v", next, e)
+		}
 	}
 }
 
-// The replica holds the first copy of a batch's first edit, and gives the retry that place.
-func TestANewEditFollowsARetryInItsBatch(t *testing.T) {
-	for _, firstSent := range [][]string{{"x"}, {"x", "y"}} {
-		s, random := Session{Lines: []schema.Line{{ID: 7, Epoch: 3}}}, dice()
-		lost := s.Clone()
-		x := lost.batch(nil, random, firstSent...)[0]
-		p := s.Placer(nil, true, random.Uint64)
-		p.Edited(x.id, x.place)
-		y := edit{"y", p.Place("y")}
-		p.Edited(y.id, y.place)
-		if z := s.edit("z", nil, random); !x.precedes(y) || y.precedes(x) || !y.precedes(z) || len(s.Lines) != 1 {
-			t.Errorf("after %v, the places are %v, %v and %v", firstSent, x, y, z)
-		}
+// The replica gets the same two requests as when a program loses an answer and restarts, where "b:1" is rightly the later.
+func TestALostEditUnderANewClientFollowsNoLaterOne(t *testing.T) {
+	var s Session
+	random := dice()
+	s.edit("a:1", nil, random)
+	unheard := s.Clone()
+	lost := unheard.edit("b:1", nil, random)
+	var symptom error
+	if s.edit("a:2", nil, random).precedes(lost) {
+		symptom = errors.New("the lost edit supersedes the next one")
 	}
+	knownbug.Stands(t, "order-9", symptom)
 }
 
 func TestARetryWithItsFirstSessionStaysBeforeLaterEdits(t *testing.T) {
@@ -179,7 +150,7 @@ func TestJoinedLinesEndOnlyOnceNoWriteCanBeWaiting(t *testing.T) {
 		"given up":   {Session{GivenUp: waiting}, 2, 2},
 		"overflowed": {Session{Overflowed: true}, 2, 2},
 	} {
-		c.Lines = make([]schema.Line, c.lines)
+		c.Lines = make([]Line, c.lines)
 		if c.EndJoinedLines(func(n bayou.Name) bool { return n == done[0] }); len(c.Lines) != c.want {
 			t.Errorf("%s: %d lines are left", name, len(c.Lines))
 		}

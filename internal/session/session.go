@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/schema"
 )
 
 // A Session is what a client has seen and done, which any replica must honour. The zero value is a new one.
@@ -27,10 +26,10 @@ type Session struct {
 	// waits for them. But their laptop may yet turn up, so the session keeps its lines meanwhile.
 	GivenUp []bayou.Name
 
-	Lines   []schema.Line // with the epoch of its last edit on each
-	Edits   []Edit        // the latest last
-	Tickets []Ticket      // in the order of their stamps
-	Clock   uint64        // the highest stamp that a ticket has had
+	Lines   []Line
+	Edits   []Edit   // the latest last
+	Tickets []Ticket // in the order of their stamps
+	Clock   uint64   // the highest stamp that a ticket has had
 }
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
@@ -64,7 +63,7 @@ func (s *Session) Covers(commit bayou.CSN, name bayou.Name) bool {
 // Join adds all of some other sessions.
 func (s *Session) Join(others ...Session) {
 	var writes, givenUp []bayou.Name
-	var lines []schema.Line
+	var lines []Line
 	var early Early
 	for _, o := range others {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
@@ -83,9 +82,7 @@ func (s *Session) Join(others ...Session) {
 	s.SawEarly(early)
 	s.Wrote(writes...)
 	s.GiveUp(givenUp)
-	for _, l := range lines {
-		s.joinLine(l)
-	}
+	s.joinLines(lines)
 	s.joinTickets(others)
 }
 

@@ -69,7 +69,7 @@ type body struct {
 type line struct {
 	_         struct{} `cbor:",toarray"`
 	ID, Epoch uint64
-	Client    uint32 // zero, so that release 0.3.1 takes the line further whatever the next CLIENT is
+	Client    uint32
 }
 
 // A Codec reads and writes the tokens of one cluster.
@@ -128,7 +128,7 @@ func (s *Session) encode() []byte {
 		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock, Edits: s.packEdits(),
 	}
 	for _, l := range s.Lines {
-		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch})
+		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch, Client: l.Client})
 	}
 	if len(s.Tickets) > 0 {
 		b.Tickets = make([]byte, 0, len(s.Tickets)*(len(s.Tickets[0].Ticket)+ticketOverhead))
@@ -228,7 +228,7 @@ func decodeBody(encoded []byte) (Session, error) {
 	}
 	s := Session{Commit: b.Commit, Writes: writes, Early: Early{b.EarlyCommit, early}, Overflowed: b.Overflowed, GivenUp: givenUp, Clock: b.Clock}
 	for _, l := range b.Lines {
-		s.Lines = append(s.Lines, schema.Line{ID: l.ID, Epoch: l.Epoch})
+		s.Lines = append(s.Lines, Line{schema.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
 	}
 	in := schema.ReadRow(string(b.Tickets))
 	for s.Tickets = slices.Grow(s.Tickets, len(b.Tickets)/ticketBytesMin); in.Rest() != ""; {

@@ -53,7 +53,7 @@ func streams(n int) (names []bayou.Name) {
 func TestATokenCarriesAllOfASession(t *testing.T) {
 	s := Session{
 		Commit: 9, Writes: []bayou.Name{at(1, 5)}, Early: Early{900, []bayou.Name{at(1, 4)}}, Overflowed: true, GivenUp: []bayou.Name{at(2, 1)},
-		Lines: []schema.Line{{ID: 1 << 63, Epoch: 3}},
+		Lines: []Line{{schema.Line{ID: 1 << 63, Epoch: 3}, 77}},
 	}
 	s.Answered("ana", "a:1", at(1, 3))
 	give(&s, covered, 1, 2)
@@ -100,9 +100,9 @@ const (
 )
 
 func TestSavedTokensOfEarlierReleasesAreRead(t *testing.T) {
-	after := func(names ...bayou.Name) (lines []schema.Line) {
+	after := func(names ...bayou.Name) (lines []Line) {
 		for _, n := range names {
-			lines = append(lines, booking.AfterOld(n))
+			lines = append(lines, Line{Line: booking.AfterOld(n)})
 		}
 		return lines
 	}
@@ -125,7 +125,7 @@ func TestAnOrdinaryTokenStaysUnder1KB(t *testing.T) {
 	// The most that is ordinary: writes at all 17 replicas of a camp that is cut off, in three of their starts each.
 	for _, n := range []int{1, 17, 3 * 17} {
 		s := Session{Commit: 1 << 32, Writes: streams(n)}
-		s.edit("tablet:1", nil, dice())
+		s.Edited("tablet:1", s.Place("tablet:1", nil, dice().Uint64))
 		give(&s, plain, 1, 1000)
 		if token := codec.Encode(s); len(token) >= 1000 || !slices.Equal(joined(t, s).Writes, s.Writes) {
 			t.Errorf("a token for %d streams has %d bytes", n, len(token))
@@ -142,7 +142,7 @@ func TestALongSessionAsksNoLessThanItNeeds(t *testing.T) {
 				s.Early = Early{2e6, streams(early)}
 			}
 			for i := range booking.LinesMax {
-				s.joinLine(schema.Line{ID: ^uint64(i), Epoch: 1})
+				s.Edited("", []schema.Line{{ID: ^uint64(i), Epoch: 1}})
 			}
 			give(&s, covered, 1, 100)
 			sent, got := s.Clone(), joined(t, s)
@@ -179,7 +179,7 @@ func FuzzToken(f *testing.F) {
 
 // A busy session sends the answers to about six requests, which differ in their last tickets.
 func BenchmarkDecodeOverlapping(b *testing.B) {
-	s := Session{Commit: 1 << 20, Lines: []schema.Line{{ID: 1 << 60, Epoch: 3}}}
+	s := Session{Commit: 1 << 20, Lines: []Line{{schema.Line{ID: 1 << 60, Epoch: 3}, 1 << 30}}}
 	write := func(s *Session, n int) {
 		name := bayou.Name{Stream: 7, Seq: uint64(n + 1)}
 		s.Wrote(name)

@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"testing"
 	"time"
 
@@ -129,38 +128,6 @@ func TestAWriteThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	l.expectRejected(l.final(crew, "earlier"), client.Superseded)
-}
-
-// The session has an edit waiting in a dark camp. The answer to its next request is lost, and the client gives that up.
-func TestALostEditSupersedesNoLaterOne(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
-	office := l.replica("voter-1").URL
-	l.submit(l.at("voter-1"), client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}})
-	l.settle()
-	day := 0
-	move := func(id string) client.Write {
-		day++
-		return client.Write{ID: id, Amend: &client.Amend{Booking: "booking", Needs: onDay("T-14", day)}}
-	}
-
-	l.must(l.Cut("camp-1"))
-	crew := l.at(campServer)
-	l.submit(crew, move("a:1"))
-	crew = crew.At(office)
-	for _, c := range []struct{ lost, next string }{{"b:1", "a:2"}, {"a:3 a:4 a:5", "b:2"}, {"w x y", "z"}} {
-		var lost []client.Write
-		for id := range strings.FieldsSeq(c.lost) {
-			lost = append(lost, move(id))
-		}
-		l.submitAll(client.New(client.Config{URLs: []string{office}, Token: l.Token, Session: crew.Session()}), lost)
-		l.expect(l.final(l.at("voter-1"), lost[len(lost)-1].ID), "committed booked T-14/0")
-		l.submit(crew, move(c.next))
-		l.expect(l.final(l.at("voter-1"), c.next), "committed booked T-14/0")
-	}
-	l.must(l.Heal("camp-1"))
-	l.settle()
-	l.expectRejected(l.final(crew, "a:1"), client.Superseded)
-	l.user("voter-1").expect("audit", 0)
 }
 
 // The first copy of an amend is in no session, because its answer was lost.
