@@ -98,3 +98,36 @@ The tester wrote none of the product, read the last changes of behaviour, and tr
 
 From one token, "another `CLIENT`, then its own" and "its own, then another" look the same, so only one can be right. Programs move on to a new `CLIENT` at each start, and seldom go back to an old one. The page and the command line keep theirs.
 [The fault that the change had mended](order-belongs-to-requests.md#a-lost-edit-superseded-a-later-one) is so a known issue again, with a test that is expected to fail.
+
+**A voter that woke from a freeze could break a cover.** It read a dark camp's last heartbeat from its connection, and took that for fresh. So it left the hold dormant and committed a rival, though the camp had been giving covers. It is a race, probably with the link's timeout.
+We had set out to break 288fe943, which passes on second-hand word. That only spreads the fault: a follower that was frozen for 26 s then misleads the primary. The mend ignores word that is read within 3 s of waking, which can only bring a hold into force sooner.
+
+| | 0.3.1 | before 288fe943 | after it | mended |
+|-|-|-|-|-|
+| The only voter is frozen for 68 s: runs that lost the covered booking | 0 of 5, though it has the same line | | **2 of 5** | 0 of 6 |
+| One of three is frozen for 26 s, and again: runs with the hold in force after 52 s, not 30 | | 0 of 1 | **2 of 3** | 0 of 3 |
+| A follower is frozen, and the primary killed: runs that lost it | 0 of 1 | | 0 of 2 | |
+
+These are few runs of a race, so the proof is `TestOldWordThatIsReadAfterAFreezeDoesNotPutAHoldOff`, which fails each time without the mend. We did not try a machine whose monotonic clock stands still while it is suspended.
+
+Nothing else was found:
+
+- **Beside 0.3.1.** Three runs each sent 306 amends at random to old and new replicas across a cut, in mixed batches and with declared retries. Each booking's last edit stood everywhere, no retry was a conflict, and the audit passed. One run had an old voter, and two had old relays for the new hint.
+- **Receipts, the handover and revoking** got one short run each. Six urgent books behind 2,000 writes had the office's results. An erasure, a correction and overrides were worded rightly. `revoke` answered as before the change, but that run had no laptop's write for a hold, which is what was mended.
+- **One old message contradicts itself.** An office says of a camp's laptop that it "has never met" it, and then that "it knows" it.
+- **`torture`** ran for 90 s at 150 writes a second with both mends, seed 1313 and no drills, at a load of 400. It had no violation in 22,490 acknowledged writes and 51 faults. It excused 1.5% of them, and so proves nothing about P1.
+- **Only read:** the timesheet's three changes, the rollback, the told gain and the warning of `fill`.
+
+## The last reading of changed tests
+
+| change | verdict |
+|-|-|
+| `TestOperationsGuide` and `a_bad_year.txt` (1077de49) | **As strict.** We compared every command, expected line and disaster with those that the old pages gave, and they are the same. So are the three repairs that it takes from the pages, and the trucks' commands. The test of each procedure only adds. As before, a repair whose comment is renamed would be skipped in silence. |
+| The harness repeats `replicas --problems` | **As strict.** No page had typed it before, and the test of health has its own loop. |
+| The words for a voter without a backup (6dd4016d) | **As strict.** Both tests demand the whole new phrase. |
+| An earlier run's answer (e48f087a) | **Stricter.** It has sound credentials now, so only its stream can get it refused. |
+| Crews at an empty site (14903ae0) | **As strict.** It draws as before wherever it did not panic, and adds a test. |
+| The header of the test's voter (e9493071) | **As strict.** It mends the fixture, and changes no assertion. |
+| `TestASteadyPageReadsOnlyTheChunksOfItsCommits` | **Stricter.** It counts the pages of the real scan, under the same limit. Its own constant of 16 pages in a chunk must follow the ledger's. |
+| `TestTheShortCutAgreesOnDrawnResults`, `spill_test.go`, `TestLedgerAgreesWithAMap` | **As strict.** Seeds, sizes, limits and what is compared are the same. The ledger's test had never looked at the table of ids that it has dropped. |
+| The packages that only compute (fb517765) | **As strict as before the split.** `schema` and the parts of `state` go from the race detector in CI to that of the sweep, where their code had been as part of `state`. None of them starts a goroutine. Every package keeps its plain and its long pass. |
