@@ -133,3 +133,24 @@ func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
 		t.Error("it still waits for the write")
 	}
 }
+
+// What a voter reads on waking has lain in its connections, and the camp may have been relying on its hold since.
+func TestOldWordThatIsReadAfterAFreezeDoesNotPutAHoldOff(t *testing.T) {
+	for name, tickFirst := range map[string]bool{"before the first tick": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			g := voterThatLostItsCamp(t)
+			l := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
+			heartbeat := func() { g.say(l, wire.Status{Follow: true, Hops: 1}) }
+			g.pass(3*time.Second, heartbeat)
+			if g.now += 70 * time.Second; tickFirst {
+				g.pass(planEvery, nil)
+			}
+			heartbeat()
+			g.holds.HearSites(wire.Sites{{Name: "camp", Key: keyOf("camp-server"), Server: true}})
+			if g.pass(5*time.Second, nil); g.holds.Explain() == "" {
+				t.Error("commits don't wait for word of the camp")
+			}
+			g.expectHold(15*time.Second, true, "20 s after waking")
+		})
+	}
+}

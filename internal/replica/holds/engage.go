@@ -45,6 +45,8 @@ const (
 	// breakMin is longer than a working link is ever silent, with the time that voters take to pass news on.
 	breakMin    = 10 * time.Second
 	switchEvery = time.Second
+	// A gap of pauseMin between two looks was a pause of the voter's own. It may then take drainFor to read what has waited in its connections.
+	pauseMin, drainFor = 3 * time.Second, 3 * time.Second
 	// briefFor is how long a new link to a voter also carries news that is second-hand.
 	briefFor = 3 * time.Second
 	// repeatAfter is how long a keeper waits before it makes the very same writes again.
@@ -58,6 +60,9 @@ func (s *Manager) switchHolds(v Seat, moment time.Time) (first bool) {
 	}
 	if s.servers != nil && now-s.lookedAt >= breakMin {
 		s.deafUntil, s.cleared = now+engageAfterStart, 0
+	}
+	if s.servers != nil && now-s.lookedAt >= pauseMin {
+		s.drainedAt = now + drainFor
 	}
 	s.lookedAt = now
 	writes, idle := s.writes(), s.Writes.IsCommitted(s.Writes.Tokenless())
@@ -246,7 +251,7 @@ func (s *Manager) listen(now time.Duration) {
 	s.note(serverID{site: s.Self.Site}, now, false, true)
 	for l := range s.Links.Listed.All {
 		p := l.Peer
-		if s.hears(l) {
+		if s.hears(l) && s.isFresh(p.HeardAt()) {
 			s.note(serverID{p.Site, l.Key.ID}, p.HeardAt()-time.Duration(p.Status().Backdate)*time.Second, p.Status().Absence != wire.Present, true)
 		}
 		if l.Key.Role == wire.Camp && !l.Posing() && p.Status().Absence == wire.CutOff {
@@ -261,17 +266,25 @@ func (s *Manager) hears(l *Link) bool {
 	return l.Session.Answered() && l.Key.Role != wire.Laptop && !l.Posing() && !stranded
 }
 
+// isFresh reports whether word that was read at some time can't have waited through a pause, after which it may come before the first look.
+func (s *Manager) isFresh(readAt time.Duration) bool {
+	return readAt >= s.drainedAt && readAt-s.lookedAt < pauseMin
+}
+
 // hearFrom takes the word of a server that has come by way of others.
 func (s *Manager) hearFrom(name string, key schema.KeyID, relied bayou.CSN) {
 	if s.servers == nil {
 		return
 	}
-	if s.Host.Roster().Has(commit.Voter{Name: name, Key: key}) {
+	fresh := s.isFresh(s.Now())
+	if fresh && s.Host.Roster().Has(commit.Voter{Name: name, Key: key}) {
 		s.note(serverID{s.Directory.SiteOf(name), key}, s.Now(), false, true)
 	}
 	for _, h := range s.Writes.Tables().Holds() {
 		if slices.ContainsFunc(h.Keepers, func(k schema.Keeper) bool { return k.Server && k.Key.ID == key }) {
-			s.note(serverID{h.Site, key}, s.Now(), false, true)
+			if fresh {
+				s.note(serverID{h.Site, key}, s.Now(), false, true)
+			}
 			s.noteReliance(h.Site, relied)
 		}
 	}
@@ -343,7 +356,9 @@ func inOrder(sites wire.Sites) wire.Sites {
 func (s *Manager) HearSites(sites wire.Sites) {
 	for _, site := range sites {
 		if site.Server && s.servers != nil {
-			s.note(serverID{site.Name, site.Key}, s.Now()-max(site.Ago, 0), site.Behind, false)
+			if s.isFresh(s.Now()) {
+				s.note(serverID{site.Name, site.Key}, s.Now()-max(site.Ago, 0), site.Behind, false)
+			}
 			s.noteReliance(site.Name, site.Relied)
 		}
 	}

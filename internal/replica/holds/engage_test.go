@@ -40,6 +40,7 @@ func TestAVoterThatRestartsCountsASilenceFromAnothersLastWord(t *testing.T) {
 func TestNewsThatGoesRoundTheVotersDoesNotPutAHoldOff(t *testing.T) {
 	now := time.Minute
 	s := startedVoter(&now)
+	s.lookedAt = now
 	s.HearSites(wire.Sites{{Name: "camp", Key: serverKey, Ago: time.Second, Server: true}})
 	for range 29 {
 		echo := s.lastWords(now)
@@ -47,6 +48,7 @@ func TestNewsThatGoesRoundTheVotersDoesNotPutAHoldOff(t *testing.T) {
 			t.Fatalf("at %v it passes on %v, or the hold is due", now, echo)
 		}
 		now += time.Second
+		s.lookedAt = now
 		s.HearSites(echo)
 	}
 	if !s.isDue(ridge, now) {

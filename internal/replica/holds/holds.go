@@ -104,6 +104,7 @@ type Manager struct {
 	began     time.Duration        // listening for those
 	lookedAt  time.Duration
 	deafUntil time.Duration // after a pause of its own, a silence proves nothing before this
+	drainedAt time.Duration // and nor does word that is read before this
 	cleared   uint64        // the Seat.Primary that may decide writes, since no silent site's hold was left dormant
 }
 
