@@ -264,6 +264,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.
 - [timing-every-target](timing-every-target.md): other mixes of traffic, what the harness and its set-up cost, and timing old builds.
+- [each-feature-timed](each-feature-timed.md): the features of 0.4.0 through every interface, on a small and a large input, and four slow lists.
 - [link-emulation](link-emulation.md): a satellite link without root.
 
 ## Finding bugs
