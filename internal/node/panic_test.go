@@ -155,6 +155,8 @@ func TestAPanicInReadingAPeerEndsOnlyItsLinkOrFile(t *testing.T) {
 	defer n.Close()
 	sh := n.shell.Load()
 	sh.proofs = faultyNotary{sh.proofs}
+	// The race detector doesn't see a link's raw system calls, but does see this lock, which a new link takes first.
+	sh.cfg.address.state()
 	bad := wire.Signed{Credentials: []*bayou.Credentials{bayou.NewCredentials(7, "credentials")}}
 
 	var file bytes.Buffer
