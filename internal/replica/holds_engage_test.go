@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,5 +153,34 @@ func TestOldWordThatIsReadAfterAFreezeDoesNotPutAHoldOff(t *testing.T) {
 			}
 			g.expectHold(15*time.Second, true, "20 s after waking")
 		})
+	}
+}
+
+func TestANewPrimaryPutsASilentCampsHoldInForceBeforeAllElse(t *testing.T) {
+	for name, stop := range map[string]func(*rig){"restart": (*rig).restart, "freeze": func(g *rig) { g.now += 2 * time.Minute }} {
+		g := voterThatLostItsCamp(t)
+		stop(g)
+		g.submit(new(Session), Submission{ID: "office:1", Body: byAdmin(cancelOfOld)})
+		g.pass(10*time.Second, nil)
+		if why := g.report().Status().Stalled; !strings.Contains(why, "camp") {
+			t.Errorf("after a %s it says %q", name, why)
+		}
+		g.expectHold(10*time.Second, true, "20 s after a "+name)
+		tables := g.db.log.Tables()
+		switched, _ := tables.Lookup(tables.Hold("ridge").Version)
+		if office, _ := tables.Lookup("office:1"); office.Commit < switched.Commit {
+			t.Errorf("after a %s the office's write is commit %d, and the switch %d", name, office.Commit, switched.Commit)
+		}
+	}
+}
+
+func TestANewPrimaryGoesOnAsSoonAsACampWithAHoldIsHeard(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.restart()
+	g.submit(new(Session), Submission{ID: "office:1", Body: byAdmin(cancelOfOld)})
+	g.pass(5*time.Second, nil)
+	g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
+	if g.expectHold(2*time.Second, false, "with the camp back"); g.db.log.Uncommitted() > 0 {
+		t.Error("commits still wait")
 	}
 }

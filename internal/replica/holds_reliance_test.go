@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/holds"
 	"emberline/internal/schema"
@@ -84,7 +85,7 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 	for lag, covers := range map[time.Duration]bool{time.Second: true, 2 * lagMax: false} {
 		g := serverWithAHold(t)
 		ahead := wire.Status{Hops: 1, Primary: office.Name, Commit: g.db.head(), Horizon: 30_000}
-		up := g.reach(office, ahead)
+		up := g.say(g.reach(office, ahead), wire.Census{{Name: neighbour.Name, Key: keyOf(neighbour.Name)}})
 		g.pass(lag, func() {
 			ahead.Beacon = g.beacon(g.db.head())
 			g.say(up, ahead)
@@ -92,6 +93,12 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 		g.drop(up)
 		g.pass(holds.CutOffAfter+5*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("behind by ", lag))
+		borrower := g.opened(wire.Hello{Self: neighbour, Build: release.This()}, wire.Status{Hops: topology.NoRoute}, wire.Have{})
+		g.pass(2*time.Second, nil)
+		if told := only[wire.Status](g.sent(borrower)); (told[len(told)-1].Loan != "") != covers {
+			t.Errorf("behind by %v, it lends its laptops %q", lag, told[len(told)-1].Loan)
+		}
+		g.drop(borrower)
 		// A laptop that knows nothing of loans takes this word for one.
 		if absence := g.absenceTold(g.greeted(neighbour)); (absence == wire.CutOff) != covers {
 			t.Errorf("behind by %v, it tells its laptops %v", lag, absence)

@@ -46,9 +46,14 @@ func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
 	}
 	must(g.db.log.Receive(bayou.NewPeer(), flood))
 	l := g.greeted(server)
+	sent := g.sent(l)
 	g.now += local.ReportEvery
 	g.confirmArrivals(g.now)
-	for _, m := range g.sent(l) {
+	confirmed := g.sent(l)
+	if len(only[wire.Have](confirmed)) == 0 {
+		t.Error("it has confirmed no arrivals")
+	}
+	for _, m := range append(sent, confirmed...) {
 		if _, err := wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)); err != nil {
 			t.Errorf("its peer refuses a %T: %v", m, err)
 		}
