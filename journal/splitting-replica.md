@@ -93,3 +93,25 @@ The others stay on their earlier figures, which we did not measure again:
 | [Uploads in ranges](uploads-in-ranges.md) | 662 | Two camps with one backlog send it in 44.7 s of simulated time in place of 78.6, and in half the bytes. |
 | [Declining an express copy](declining-an-express-copy.md) | 355 | The [1.3% of urgent books](urgent-books-take-what-is-free.md) that would be rejected or get a broken unit wait for their backlog, or 4.1% without `keep`. To delete it changes results. |
 | [Four TCP connections](pacing.md) | about 400 | With the pacing that came with them, `settle` took 23.4 s in place of 33 at 1% loss. They matter only where UDP is blocked. |
+
+## A second reading of the tests
+
+**The split lost two tests and loosened two.** All four are mended, and none hid a fault in the product.
+
+Of 2,456 tests and fuzzers at 7dbed3d3, 28 names were gone at bd23b99a. For 25 only words changed. `LoneReplicasNeedEveryVoterUpgraded` was replaced with its rule, in 54756280. But a3c175a8 dropped `ANewPrimaryPutsASilentCampsHoldInForceBeforeAllElse` and `ANewPrimaryGoesOnAsSoonAsACampWithAHoldIsHeard`, which ended the file that it moved. The first guards [a covered slot](bugs/a-new-primary-gave-a-covered-slot-away.md). Both are back unchanged. Equal hashes can't show such a loss, so compare the lists of names after a move.
+
+A star marks a test that we saw fail with its guard taken out of the product. The other verdicts come from reading.
+
+| rewritten test | verdict |
+|-|-|
+| `ACampThatWasBehind…`* | **Looser.** It passed with a server that lends while it is behind, since the word that it read has a guard of its own. It now reads the loan that a named laptop is sent. |
+| `ReplicaWithTooManyStreams…`* | **Looser.** Its call had come to stand behind three conditions, and nothing showed that the list was sent. It now demands the list. |
+| `NoRelayCanAlter…`* | Stricter: an earlier run's answer is wrong only in its stream. A false empty answer leaves the book as it was, but then the true one is refused. |
+| `ACampThatIsHeard…`* | Stricter: the hold must be in force, and not only due. |
+| `NewsThatGoesRound…` | Stricter: due at 30 s, where 288fe943 allowed 36. Other tests cover the switch itself. |
+| `AForceWaitsForNoRevokedServer…`* | As strict. |
+| `NobodyHereIsBlamed…`, `AWriteThatFollowsNothing…` | As strict. They run below the keepers' level, where a voter is told of the backlog. No level changes what is in that. |
+| `ARestoredServerCovers…` | As strict: `Entitled` is true whenever `keeps` is. |
+| `NoClientsWriteWaits…`, `AVoterThatRestarts…` | As strict. The first now has the voter make its switch by itself. |
+
+One skip is new: `TheShippedManualHasNoJournalAndNoDeadLink`, on Windows. Three new tests stand for known bugs: `place-1`, `unfilled-5` and `order-9`.
