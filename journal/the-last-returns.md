@@ -58,3 +58,7 @@ It was 4.4 s over the whole return. By the second in which a booking was due:
 
 The election alone touches over 2% of a return's bookings, so the p99 can't be 0.5 s while an office is lost in it. The lagging voter had no camps left to shed. In its profile, applying took 40% of the lock's processor time, accepting writes 20% and replaying them 15%.
 [As before](a-slow-survivor.md#what-stands-in-the-way), only answering clients on another thread than that which applies would lift that, or sending a lagging voter's clients elsewhere. Neither is a small change.
+
+## Choosing the machines
+
+We fixed this before the runs. A few more machines are started than are needed. Each measures the time that its host withholds, for 8 s with every core busy and for 8 s with each core sleeping often. Those with the least are kept, for all runs of that set. No run is dropped or repeated.
