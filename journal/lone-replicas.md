@@ -84,7 +84,7 @@ It now only buffers there. That dates answers earlier, which makes the judge no 
 - Our first 60 seeds of `sim --trucks` had no trucks: the sweep didn't pass the flag on to its workers. We noticed holds in the tally, which the flag rules out. The real ones then found one fault of the simulation, which cut off a site that its only truck had left.
 - The refusal that names 15,000 trucks was longer than the Go client would read, so it printed "not a problem document". No test had that many, and the timing run found it.
 - The smoke test of `bench trucks` failed once, after 16 s, and we had cut its output off. It then passed 23 times, once with the race detector, so the cause is unknown. It may have been in the build that it begins with.
-  Later it failed twice in 41 runs on a crowded machine, with "no voter says that it is the primary". The benchmark asked that once, and a handover leaves the post empty for a tenth of a second. In 15 of 48 short runs a primary handed over for being slow, within about 2 s of the start of the timed load, since the pace that voters measured while the history was loaded counts for 5 s. The benchmarks now wait for a primary. We take the first failure for the same.
+  Later it failed twice in 41 runs on a crowded machine, with "no voter says that it is the primary". The benchmark asked that once, and a handover leaves the post empty for a tenth of a second. In 15 of 48 short runs a primary handed over for being slow, within about 2 s of the start of the timed load, since the pace that voters measured while the history was loaded counts for 5 s. The benchmarks now wait for a primary, and the test then passed 40 times in 40. We take the first failure for the same.
 
 ## What is left
 

@@ -2,6 +2,7 @@
 
 **Figure.** At 34761590, 58 camps settled in **28.9, 51.2 and 33.8 s,** and the model found every answer right. So one run of three met the target of 30 s. Nine in ten camps took 25.6, 25.2 and 25.0 s, where the links need about 21.
 At d416892f it took 71 s, on other machines. [The last section](#after-the-second-round) has the present table, and the rest is as it was measured before that.
+[The release's own runs](the-last-returns.md) came later, and trace what this entry left open.
 
 **What stands in the way** is now mostly the slowest camp's processor. In both misses that was one machine, whose host withheld 40 to 47% of its two cores. The next camp took 27.0 and 28.2 s.
 
