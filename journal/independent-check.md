@@ -555,3 +555,42 @@ The 17 new lies were each tried in up to 12 places of 510004, and none was misse
 
 One rule is narrower: a booking of which a dispatcher has `told` is no longer judged for being listed needlessly, since that is one more open answer. Only a third of the crews are ever told. A second reader has [narrowed that](checks-before-0.4.0.md#the-second-reading) to a `told` of other slots.
 The specification's order of unfilled requests lacked the priorities, and now has them. Not judged: the warnings `too_far` and `unknown_incident`, removed incidents, the choice of offers, and a tentative result against the limits, but for the pilot.
+
+## At the release of 0.4.0
+
+**No run lost a confirmed write or gave a wrong answer, but four of ten failed.** Somebody who had written no code made them, on 32 cores with a load of 150 to 540, of which the host once withheld a third. No seed ran twice, and the judge was not changed.
+
+| seed | flags | code | commits | violations |
+|-|-|-|-|-|
+| 1799585947 | `.ci/sweep independent` | 69f38c73 | 17,562 | none; 164 of 168 lies had a place, and were caught |
+| 904101 | `--voters 5 --aimed` | 69f38c73 | 117,421 | none |
+| 904102 | `--trucks 12 --wide` | 69f38c73 | 86,448 | **2 of "51" (M)** |
+| 904103 | `--offices 2 --camps 4 --laptops 1 --trucks 3 --flood 20000` | 69f38c73 | 237,688 | none; a failover took 8 s, and settling 32 |
+| 904104 | `--trucks 12 --wide` | 52f3a543 | 95,524 | **1 of "9, 48" (N)**; settling took 44 s |
+
+The check has no power cuts, and never runs `fill --all`. So a separate script, which is not in the repository, put the voters, a camp's server and four trucks on ext4 images, and shut those down without a flush. A canary showed each time that unsynced data was gone.
+Camps with 6,000 clashing books each and trucks with 250 returned at once, to 900 tenders with a limit of 8 hours in 24. Two dispatchers and a camp repeated `fill --all` meanwhile. Power failed twice in the return, and once more while two bulk fills raced.
+It judged promises 1 to 10, 12, 17, 20, 34, 36, 83, 98, 99, 114 to 116 and 123, and caught six planted lies. A killed process closes its sockets, so its failovers are easier than a real loss of power.
+
+| seed | who loses power | camps, trucks | code | commits | seconds to go on | violations |
+|-|-|-|-|-|-|-|
+| 904201 | the primary | 3, 30 | 69f38c73 | 60,822 | 2.1, 0.4, 0.8 | none |
+| 904202 | one of two offices | 3, 30 | 69f38c73 | 69,892 | **over 60 (O), 17.5 (P)**, 4.2 | **2 of "83"** |
+| 904203 | all voters | 3, 100 | 69f38c73 | 88,691 | | none, but see Q |
+| 904204 | all voters | 3, 100 | 69f38c73 | 71,107 | | none |
+| 904205 | one of two offices | 5, 30 | 52f3a543 | 84,763 | 10.0, **over 60 (O)**, 6.6 | **1 of "83"** |
+
+The first start of 904201 ended in the script's own set-up, before any replica ran.
+
+- **M is the machine's.** Two replicas said that their disks had stopped answering. So did six of another cluster on the same disk, within ten seconds. The script's images, which had just been formatted, may have caused that.
+- **N is the product's, and is open.** A voter that was catching up on 40,000 commits left a batch unanswered for 30 s, when its client gave up. It answered `status` at once meanwhile, and the batch later committed. Its waiting writes stayed at 10,700, so admission probably held the batch until the voter had applied their commits. Promise 109 lets a batch wait, but sets no bound, and the judge's is 30 s.
+- **O is the script's.** In 904202 it cut one of three camps' power with the office, and the other office needed all three. In 904205 it cut the office that had gone on alone, before the other had caught up. [Both waits are documented](../spec/voters.md#when-commits-wait), and commits went on when the power returned. But two camps of three are "most camps", which is what the guide's first sentence asks for.
+- **P is partly the product's.** The surviving primary was starved, and gave no status within 3 s. As the other office lost power, it tried to hand over to a voter there, for being slow. Seven seconds later it tried its neighbour, lost its post, and asked the camps only once it had been elected again, 4 s later.
+- **Q.** Nothing committed for 40 s after 103 sites returned, since the voters' links to each other timed out. The script had limited every process, the link emulator included, to two threads. Without that limit, 904204 committed within seconds, though its voters and emulator each got only a quarter of a core. So we take it for starvation, but have not proved that.
+  In 904205, too, the return's last commit came two minutes after the voters had a primary again, while a trickle of writes went on.
+
+### What the new manual promises
+
+P1 to P9 are word for word those of 7dbed3d3. The list's references now lead to the new pages, and it has gained 125 to 135. We also searched the old pages for sentences with words such as "never" and "once" that no new page repeats, and found no promise dropped.
+The guide's limits say less in two places, where the specification is unchanged. They no longer say that a snapshot of *most* voters is what forks the log, and they let all voters of one office lose their data only "while the other is up to date", in place of "unless it is going on alone".
+`docs/incidents.md` no longer says that covered and begun bookings may pass a duty limit. Promise 109's source has left the changelog. The known issue order-9 still breaks promise 19.
