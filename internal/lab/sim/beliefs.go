@@ -217,6 +217,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 				continue // the crew has heard no other answer, and so believes nothing
 			}
 		}
+		b.Pending = b.Pending && !p.decidedUnderAnothersID(o.beliefs[id].copies, id, name)
 		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
 		if now.Diverted {
 			stands.Status = client.Diverted
@@ -242,12 +243,8 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 // retriedWhenArchived reports whether the view has the receipt of the crew's last pending copy about a booking, and that is a
 // duplicate which committed after the booking was archived. It then records no answer, though the view may lack that archive.
 func (p *process) retriedWhenArchived(copies []bayou.Name, id string) bool {
-	l, last := p.world.ledger, copies[len(copies)-1]
-	for _, n := range copies {
-		if slices.ContainsFunc(partsAsAccepted(l.writes[n].Write), func(s booking.Step) bool { return s.Op.IsStep() && s.Answer().Pending }) {
-			last = n
-		}
-	}
+	l := p.world.ledger
+	last := l.lastPending(copies)
 	c := l.writes[last].commit
 	if !p.log().View().IsFinal(last) || l.at(c).outcome != schema.Duplicate {
 		return false
@@ -258,6 +255,26 @@ func (p *process) retriedWhenArchived(copies []bayou.Name, id string) bool {
 		}
 	}
 	return false
+}
+
+// decidedUnderAnothersID reports whether the view has the receipt of that copy, but lacks an earlier commit in which another's
+// write of some other sort took the booking's id. As in any view with that commit, there is then nothing to tell of.
+func (p *process) decidedUnderAnothersID(copies []bayou.Name, id, owner string) bool {
+	l := p.world.ledger
+	last, first := l.lastPending(copies), l.first[id]
+	_, isBook := l.tables.Row(id)
+	return !isBook && l.tables.Standing(id).Owner != owner && p.log().View().IsFinal(last) &&
+		p.log().View().Point().Commit < first && first < l.writes[last].commit
+}
+
+// lastPending returns the last of some copies that was answered pending, or else the last of all.
+func (l *ledger) lastPending(copies []bayou.Name) bayou.Name {
+	for _, n := range slices.Backward(copies) {
+		if slices.ContainsFunc(partsAsAccepted(l.writes[n].Write), func(s booking.Step) bool { return s.Op.IsStep() && s.Answer().Pending }) {
+			return n
+		}
+	}
+	return copies[len(copies)-1]
 }
 
 func endOf(slots []client.Slot) (end schema.Minute) {

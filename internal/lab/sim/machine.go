@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
 	"emberline/internal/replica/flush"
@@ -38,6 +39,8 @@ type machine struct {
 	// forgetful marks a voter that has lost synced data and not recovered since.
 	forgetful bool
 	leaving   bool // its removal from the commit group has been asked for
+
+	heldAtCalm []bayou.Name // the last write of each stream that it had when all was mended, which must commit
 }
 
 // A moment is a point in a process's life at which a crash is most likely to do harm.

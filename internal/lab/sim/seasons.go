@@ -288,6 +288,7 @@ func (p *process) startAgain() {
 		p.world.tally["bases in the place of commits"]++
 	}
 	p.after(p.lag(), func() {
+		p.giveUpUnsynced()
 		p.machine.crash()
 		p.machine.start()
 	})

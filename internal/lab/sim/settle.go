@@ -12,6 +12,7 @@ import (
 	"emberline/internal/replica/flush"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -134,12 +135,16 @@ func (w *world) settle() time.Duration {
 		w.forceWhenAdvised("than the voters do. It is safe to bring back the links to " + t.deadServer.site.name + ".")
 	}
 	w.quiet, w.settling = true, true
-	var held []bayou.Name
-	for _, m := range w.honest() {
-		held = append(held, w.ledger.honest(m.process.log().Tips())...)
+	survivors := w.honest()
+	for _, m := range survivors {
+		m.heldAtCalm = w.ledger.honest(m.process.log().Tips())
 	}
 	took := w.await("P7", w.converged)
 
+	var held []bayou.Name
+	for _, m := range survivors {
+		held = append(held, m.heldAtCalm...)
+	}
 	for _, m := range w.honest() {
 		held = append(held, namesIn(m.disk.promised)...)
 	}
@@ -160,6 +165,24 @@ func (w *world) settle() time.Duration {
 		pick(w.chance, whole...).process.checkAgainstModel()
 	}
 	return took
+}
+
+// giveUpUnsynced comes before the one crash that a calm world has, which is for a base. That may lose the replica's own writes
+// that are not yet on its disk. If it has acknowledged or passed on such a write, that is still owed.
+func (p *process) giveUpUnsynced() {
+	m := p.machine
+	if len(m.heldAtCalm) == 0 {
+		return
+	}
+	durable := bayou.Vector{}
+	for _, write := range must(must(store.OpenTail(m.disk.tail.durablePart())).Load()) {
+		durable[write.Stream] = write.Seq
+	}
+	for i, n := range m.heldAtCalm {
+		if n.Stream == p.log().Own().Stream || n.Stream == p.log().Urgent().Stream {
+			m.heldAtCalm[i].Seq = min(n.Seq, durable[n.Stream])
+		}
+	}
 }
 
 func (w *world) converged() error {
