@@ -509,13 +509,30 @@ That run at b0c5348d was the twelfth, and was fenced. It settled once its faults
 
 ### The runs of the release
 
-[long-runs-that-go-on](long-runs-that-go-on.md) says what they found, and why their rate is low. All were `--fenced`, on ten of 32 cores at a high priority, while the machine's load was 30 to 100. The runs that provoked an overload are in that entry.
+[long-runs-that-go-on](long-runs-that-go-on.md) says what they found, and why their rate is low. All were `--fenced`, on ten of 32 cores at a high priority, while the machine's load was 30 to 100. That of seed 6107 had 14 cores from its eleventh minute, at a load of 160 to 580. The runs that provoked an overload are in that entry.
 
 | commit | run | operations | faults | without commits | acknowledged | excused | settled in | the links needed | violations |
 |-|-|-|-|-|-|-|-|-|-|
 | 7dbed3d3 | 10 min at 1,000, seed 6101 | 1,140,142 | 341 | 89% | 873,632 | 248 | 70.0 s | 47.5 s | **1 of P7** |
 | the same, with the first force | 10 min at 1,000, seed 6102 | | | 80% | | | | | stopped after six minutes, unjudged |
 | about 5175daf7 | 15 min at 300, seed 6103 | 799,884 | 509 | 63% | 621,909 | 226 | 14.8 s | 4.8 s | 0 |
+| 67e16ddc, with the recorder of b635697d | **30 min** at 300, seed 6105 | 1,420,079 | 1,027 | 71% | 1,278,238 | 348 | 51.9 s | 25.5 s | **0** |
+| 69f38c73 | **30 min** at 300, seed 6107 | 1,278,109 | 1,035 | 73% | 1,431,047 | 285 | 107.3 s | 35.2 s | **1 of P7, and 11** of "no needless wait" |
 
 The first had stood still for five minutes, so 265,000 writes waited at the voters beside 576,000 in the camps. The primary took 15 s over the former, and 47 s more over the rest, on cores that were over 90% busy.
 We did not measure whether the links or the primary set that pace.
+
+Seed 6105 is the first clean run of 30 minutes since 19a6b1d, at a tenth of that run's rate. It took 38.5 minutes in all, of which 2.3 went to judging, and up to 10.4 GB of disk. Seed 6107 took 42 minutes, 3.2 of them for judging, and 11.7 GB.
+
+#### Why seed 6107 failed
+
+It had 91c60cc6, a change to the order of edits that has since been reverted. It showed no wrong answer and no loss beyond those excused. We did not run it again.
+
+**The late answers are a fault of the product, which a slow disk brought out.** All eleven were `stale=ok` writes at a voter that were answered `booked`, in 2.6 to 10 s, while other tasks waited for the disk up to 70% of the time. The clients were not starved (`starved_s` 0.08).
+Only an answer of `booked` is looked at for warnings (`api.warner`). That look is a read, and a read waits until the commits that it could show are synced, for up to 10 s. The slowest answer took 10.03 s. At a voter that is behind, most other writes are answered `pending`, and so pass it.
+We traced this by reading, and have no test of it. The mend is a look that doesn't wait, since a warning is no final result. We found it too late for this release.
+
+**P7 has two causes.** The primary made about 10,000 commits a second on its shared cores, handed over twice for being slow, and committed the last write after 66 s. That alone is too late.
+But the camps then needed 41 s more. Their downlinks carried 78 and 88 MB for 1.35 and 1.38 million commits, which takes up to 70 s, where the judge allows for 32 bytes each. The faults' long ids were on 360,000 of those, and explain about 25 MB.
+The others took over 50 bytes each, against 24 and 40 with seed 6105. **We did not find out why.** We suspect results that cross twice, as receipts and in the log, when a slow camp stays far behind.
+4a9932bf sends more receipts, and came between the two runs. But one camp's return with 100,000 writes and 30 urgent ones fetched 548 KB both before and after it.

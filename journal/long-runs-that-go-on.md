@@ -2,7 +2,7 @@
 
 **Decision.** When a replacement has left two voters that wait for camps which the faults keep away, `emberlab torture` runs the `voters force` that `status` names. The long run before a release is `--fenced --rate 300`, where it was 3,000. The judge is unchanged.
 
-**Figure.** A run without the force committed nothing for 89% of its time, and not at all in its last five minutes. One with it stood still for 63%, and was clean. The rates differed too. [fault-runs](fault-runs.md#the-runs-of-the-release) has every run.
+**Figure.** A run without the force committed nothing for 89% of its time, and not at all in its last five minutes. With it, and at the lower rate, a run of 30 minutes stood still for 71% and was clean. The next failed, on a machine with ten times more work than processors. [fault-runs](fault-runs.md#the-runs-of-the-release) has every run.
 
 **We would undo** the force if a replacement no longer passed through two voters, and raise the rate on a machine whose cores the run has to itself.
 
@@ -71,6 +71,8 @@ We chose it before the long runs, for two reasons.
 
 - **The machine.** At 1,000 a second, ten cores were 86% busy at the median, with other work on them too. At 300 the run took about five. Most of that goes to starts, which grow with the waiting writes.
 - **The links.** The faults add about 800 writes a second of their own. At 1,000, ten minutes left the camps 576,000 writes, and one link needed 47.5 s of the 48 for which P7 is promised. That run's voters stood still, so it may overstate this. At 300 the camps catch up now and then.
+
+**A high priority did not shield a run from the machine's other work,** and `starved_s` did not show that: it was 0.08 s at a load of 400, while the replicas waited for the disk. So a long run needs a quiet machine.
 
 What differs from 3,000 a second: there are 150 clients in place of 1,500, the log ends at about a third of the length, and no run ends with millions of waiting writes. The faults and their pace are the same.
 **So these runs say nothing about P7 beyond its promised backlog,** which earlier runs missed, nor about long steps under such a backlog.
