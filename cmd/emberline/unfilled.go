@@ -80,24 +80,36 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 		}
 		requests = append(requests, u)
 	}
-	for _, u := range requests {
-		for needs := u.Needs; len(needs) > 0 && !c.JSON; {
-			n, count := needs[0], 1
-			for count < len(needs) && reflect.DeepEqual(needs[count], n) {
-				count++
-			}
-			free, err := c.freeFor(ctx, d, &u, n)
-			if needs = needs[count:]; err != nil {
-				return err
-			}
-			when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
-			rows = append(rows, []string{u.Request, withPriority(u.Incident, u.Priority), wantedBy(n, count), when, free, whyUnfilled(u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+	if !c.JSON {
+		each, err := readEach(ctx, "Finding free units", requests, func(ctx context.Context, u client.Unfilled) ([][]string, error) {
+			return c.rowsOf(ctx, d, &u)
+		})
+		if err != nil {
+			return err
 		}
+		rows = append(rows, slices.Concat(each...)...)
 	}
 	if len(requests) == 0 {
 		rows = [][]string{{"No unfilled requests."}}
 	}
 	return c.print(d, requests, rows...)
+}
+
+// rowsOf returns a row for each run of equal needs in a request.
+func (c *unfilledCmd) rowsOf(ctx context.Context, d *desk, u *client.Unfilled) (rows [][]string, _ error) {
+	for needs := u.Needs; len(needs) > 0; {
+		n, count := needs[0], 1
+		for count < len(needs) && reflect.DeepEqual(needs[count], n) {
+			count++
+		}
+		free, err := c.freeFor(ctx, d, u, n)
+		if needs = needs[count:]; err != nil {
+			return nil, err
+		}
+		when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
+		rows = append(rows, []string{u.Request, withPriority(u.Incident, u.Priority), wantedBy(n, count), when, free, whyUnfilled(*u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+	}
+	return rows, nil
 }
 
 func wantedBy(n client.Need, count int) string {
