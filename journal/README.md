@@ -237,6 +237,8 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
 - [first-version-figures](first-version-figures.md): every measurement of the first core, up to 1,008 replicas.
+- [figures-of-0.4.0](figures-of-0.4.0.md): every run in turns with 0.3.1 and with the first version.
+- [figures-of-0.3.0](figures-of-0.3.0.md): the published figures of 0.3.0 and 0.3.1.
 - [figures-of-0.2.0](figures-of-0.2.0.md): every published figure of that release.
 - [figures-on-the-way-to-0.3.0](figures-on-the-way-to-0.3.0.md): each quiet run of the mass return, and what the collector costs it.
 - [what-the-fixes-cost](what-the-fixes-cost.md): a return before and after the fixes of 0.2.0.

@@ -1,6 +1,6 @@
 # Each feature of 0.4.0, timed through each interface
 
-**The decision.** With 300,000 bookings, a booking, a search and the board each take under a second through every interface, so we leave them. The gaps are in lists that are read whole. Two are the command line's own, and each has a mend of a few lines that prints the same: `unfilled --most 0` goes from 25 s to 8 s, and a long `history --since` from 34 s to 17 s. Two are left open: the timesheet takes 19 s, and a list of 102,000 changes 17 to 28 s.
+**The decision.** With 300,000 bookings, a booking, a search and the board each take under a second through every interface, so we leave them. The gaps are in lists that are read whole. Two are the command line's own, and each now has a mend of a few lines that prints the same: `unfilled --most 0` goes from 25 s to 8 s, and a long `history --since` from 34 s to 17 s. Two are left open: the timesheet takes 19 s, and a list of 102,000 changes 17 to 28 s.
 
 ## Method
 

@@ -38,7 +38,7 @@ Where a cell has three figures, they are every run.
 
 **That version tells crews more, and sooner, but it settles later than the first.** A returning laptop takes about twice the processor time, and with 17 of them on two machines that is what limits a return.
 
-![A camp's return over time](../docs/return.svg)
+![A camp's return over time](return-of-0.2.0.svg)
 
 The dotted line is when crews hear. The first 40,000 results go ahead of the log, and the rest come with it, since [on this link it is close behind](end-of-a-return.md).
 The plot is of the median run, rounded and sampled every 0.3 s.

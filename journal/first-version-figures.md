@@ -173,7 +173,7 @@ In `settle` the returning camp had three VMs, and was done in about 13 s. The re
 In plain `surge` the median laptop took **0.042 cores** (worst 0.095), 118 MB (126) and 78 MB of disk (87), and an idle link carried 186 B/s.
 On one 32-core machine `surge --size full` collapsed at `6308424`, with all cores busy, and was not tried again.
 
-![Cost against replicas and against history](../docs/scale.svg)
+![Cost against replicas and against history](scale.svg)
 
 [Single runs](separate-machines.md#the-plot-at-19a6b1d) of [these commands](../internal/lab/bench/README.md#cost-against-replicas-and-against-history) at `19a6b1d`, on the same VMs.
 Nothing grows with the cluster; cores fall because each laptop takes fewer of the writes. Memory does grow with dead history: 2 million live bookings take 121 MB alone, and 258 MB among 10 million writes.

@@ -194,7 +194,7 @@ Since d293740 it waits a minute.
 
 ### Cost against replicas and against history
 
-[The plot](../docs/scale.svg), since [drawn again](#the-plot-at-19a6b1d), was first drawn from these single runs, by [these commands](../internal/lab/bench/README.md#cost-against-replicas-and-against-history).
+[The plot](scale.svg), since [drawn again](#the-plot-at-19a6b1d), was first drawn from these single runs, by [these commands](../internal/lab/bench/README.md#cost-against-replicas-and-against-history).
 The first two are from 6308424 on one busy 32-core machine, and the others are the first two `surge` runs above.
 
 | replicas | 56 | 209 | 600 | 1,008 |
@@ -351,7 +351,7 @@ In the two-minute run the median laptop took **0.044 cores** (worst 0.095), 120 
 
 ### The plot at 19a6b1d
 
-[The plot](../docs/scale.svg) shows the four runs of 40 s above. For history, each point had eight replicas and the generator on one VM, which was under a quarter busy.
+[The plot](scale.svg) shows the four runs of 40 s above. For history, each point had eight replicas and the generator on one VM, which was under a quarter busy.
 
 | replicas | 56 | 209 | 600 | 1,008 |
 |-|-|-|-|-|
