@@ -9,6 +9,8 @@ import (
 	"emberline/client"
 	"emberline/internal/antientropy/chain"
 	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -199,9 +201,22 @@ func (t *thief) swallow(subs []sent) {
 // beRevoked has an administrator try until some honest replica has taken the revocation.
 func (t *thief) beRevoked() {
 	w := t.world
-	sub := w.requests.submission(&client.Write{ID: "revoke:thief", Revoke: &client.Revoke{Replica: t.key.String()}})
-	w.note(t.label, "revoked")
+	sub := t.revocation()
 	w.addClient("administrator", pick(w.chance, w.honest()...), 2).unsure = []sent{sub}
+}
+
+// beRevokedAtOffice is for a world that has settled, in which no client writes.
+func (t *thief) beRevokedAtOffice() {
+	w, office := t.world, t.world.members()[0]
+	if err := office.process.submit(session.Session{}, []sent{t.revocation()}, wishes{}, func(*submission, []replica.Result) {}); err != nil {
+		w.violate("P6", "%s refuses a revocation: %v", office.label, err)
+	}
+}
+
+func (t *thief) revocation() sent {
+	sub := t.world.requests.submission(&client.Write{ID: "revoke:thief", Revoke: &client.Revoke{Replica: t.key.String()}})
+	t.world.note(t.label, "revoked")
+	return sub
 }
 
 // via names the accepting replica in each author, as the API does. Without a thief nothing
