@@ -2,7 +2,8 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 8,609 new seeds on thirteen commits before 0.3.0, 26 failed. Of the last 4,150, on six commits since, 19 failed. Two of those were faults in the product. Every one is traced and mended.
+**Figure.** No sweep of that length has passed yet. Of 8,609 new seeds on thirteen commits before 0.3.0, 26 failed. Of the last 4,150, on six commits since, 19 failed. Two of those were faults in the product.
+Of [3,362 just before 0.4.0](#before-040), three failed, all by a fault of the simulation. Every one is traced and mended.
 A seed takes about 6 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
@@ -206,3 +207,46 @@ All seeds of the simulation's tests ran, on a busy machine, until we stopped the
 |-|-|-|
 | `--agency --owners --holds --plans --from 18` | A lost part's row has its booking in the place of a version. So a step about it that was passed over was called `changed`. | It goes by the part's own id. |
 | `--holds --thief --owners --seasons --from 10` | A revoked book left a notice, and another rejected write then took its id. Loading a base gave the notice that row's labels. | A notice from a base keeps its own. |
+
+## Before 0.4.0
+
+The aim was the whole of `.ci/sweep` and 4,000 new seeds, on the final code. **Neither was reached.** Fault runs and CI shared the machine at a load of 100 to 550, so the sweep got 5 to 9 cores for 40 minutes, and the code changed twice meanwhile.
+
+| commit | flags | from seed | seeds | failed |
+|-|-|-|-|-|
+| ed3b0974 | `--mixed --agency` | 7100000 | 150 | 0 |
+| ed3b0974 | `--mixed` | 7100150 | 150 | 0 |
+| ed3b0974 | `--trucks --rebuild` | 7100300 | 60 | 1 |
+| ed3b0974 | none | 7100360 | 400 | 0 |
+| d6b6db2c | `--mixed --agency` | 7290000 | 198 | 0 |
+| bd23b99a, from here with the final order of edits | `--mixed --agency` | 7400000 | 300 | 0 |
+| bd23b99a | `--trucks --rebuild` | 7400300 | 200 | 0 |
+| bd23b99a | `--mixed` | 7400500 | 300 | 3 |
+| 52f3a543, from here with the last mend of holds | none | 7401000 | 1,782 | 0 |
+| 588fe964 | none | 7405000 | 780 | 0 |
+
+The run at d6b6db2c and the last two were stopped, which leaves out the seeds that were under way, and those are mostly dear ones.
+
+| stage | commit | |
+|-|-|-|
+| `all-seeds` | dac5a20d | `api` passed, and **`bayou` failed**, as below. We stopped `sim` and `column` when the order of edits changed. |
+| `all-seeds` | bd23b99a | `api` passed. We stopped `sim` after 33 minutes of a core, and `bayou` and `column` after 13 each. None had reported a failure, and `bayou` was past all 1,000 seeds of the test that had failed. |
+| `conformance` | 9d4b5255 | It passed, with seed 7400000. |
+| `release` | 9d4b5255 | It built the six archives and both packages. We stopped it at the builds of `emberlab` for other systems. |
+| `fuzz` | 9d4b5255 | Two of 48 targets passed, and the rest did not start. To list them builds every test, which took about 15 minutes at the lowest priority. |
+| `race` | | It did not run. |
+
+Each seed below passed when it was run again with its mend.
+
+| failure | cause | mend |
+|-|-|-|
+| `TestWhateverALaneReadsIsAsTheSerialDraftReadsIt` | **The product.** A lane is an overlay, and so noted which write had set a request's row, as the tables don't. No rule reads that field, so we know of no wrong result. A lane also took the path for receipts that catches up with a request's move. | A lane stores requests as the tables do. A scripted test fails without that. |
+| 7100318 | The workload. It picked a machine at a site whose truck had driven off, and panicked. A bulk of writes could have done the same. | The crew goes with the truck. A scripted test fails without that. |
+| 7400509 | A false alarm of P2. Just after all was mended, the simulation crashed a laptop with a slow disk to start it from a base. That lost eight writes which were neither synced nor answered. **We had feared a lost write.** | That crash excuses only the replica's own writes that were not on its disk. Any that it has answered or passed on are still owed. A scripted test shows which are excused. |
+| 7400582 | A false alarm of P9. A cancel was answered `pending`, and its receipt rested on a commit that the view lacked, in which another's move had taken the booking's id. The crew had been told of no slots, and had none. | Such a view owes no change, like one that has that commit. Only the seed shows this. |
+| 7400763 | The simulated office. A hold waited for a thief, and for an honest laptop with two writes of his that nobody else would take. The judge allowed only the first. The laptop rightly waits until he is revoked, and nobody revoked him. | In just that state the office revokes him, 30 s before the unchanged limit. The hold must then stand down. Only the seed shows this. |
+
+A second reader accepted the excuses for 7400509 and 7400582. Unlike those, the mend for 7400763 had not been read when this was written.
+
+Plain seed 7100425 took four minutes, or 157 s of a core. It drew the largest bulk, 68,000 writes, beside eight clients that act every 100 ms and whose views are judged. That judging was 53% of its profile.
+A quarter was `doubtRevoked`, which walks all rows and notices at a revocation, as in 0.3.1. Much of that may be in the judge's replays, which we did not separate. Seed 7401147 took 11 minutes on the busy machine, and was not profiled.
