@@ -29,7 +29,7 @@ type keptCluster struct {
 }
 
 // keptClusters names the files in testdata.
-var keptClusters = []string{"172bb3d7-level-1", "172bb3d7-level-2", "172bb3d7-returning", "28fc2a94-level-3", "28fc2a94-returning", "027dbb4e-level-4", "027dbb4e-returning"}
+var keptClusters = []string{"172bb3d7-level-1", "172bb3d7-level-2", "172bb3d7-returning", "28fc2a94-level-3", "28fc2a94-returning", "027dbb4e-level-4", "027dbb4e-returning", "97c8372a-level-5", "97c8372a-returning"}
 
 type keptAnswers struct {
 	Voters   []string
