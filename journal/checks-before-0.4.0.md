@@ -131,3 +131,12 @@ Nothing else was found:
 | `TestASteadyPageReadsOnlyTheChunksOfItsCommits` | **Stricter.** It counts the pages of the real scan, under the same limit. Its own constant of 16 pages in a chunk must follow the ledger's. |
 | `TestTheShortCutAgreesOnDrawnResults`, `spill_test.go`, `TestLedgerAgreesWithAMap` | **As strict.** Seeds, sizes, limits and what is compared are the same. The ledger's test had never looked at the table of ids that it has dropped. |
 | The packages that only compute (fb517765) | **As strict as before the split.** `schema` and the parts of `state` go from the race detector in CI to that of the sweep, where their code had been as part of `state`. None of them starts a goroutine. Every package keeps its plain and its long pass. |
+
+`TestNewsThatGoesRoundTheVotersDoesNotPutAHoldOff` got two lines of set-up with the mend for a frozen voter. A second reader found that it needs them: without a recent look the voter would ignore the echo, and the test would pass whatever it did with that.
+
+## A run of CI on the overloaded machine
+
+A first `.ci/run` of 69f38c73 met a load of 400, and we stopped it after 20 minutes. The benchmarks' smoke tests, one browser test and one test of large plans had run out of time. Two failures were real, and both were the tests' own:
+
+- `TestDemo` expected the story's times without their zone.
+- `TestAPanicInReadingAPeerEndsOnlyItsLinkOrFile` showed a race in one run of 150. It replaces a field and then dials, and the race detector can't see that order, since links use raw system calls. The test now takes a lock that the link takes too, and passed 400 times.

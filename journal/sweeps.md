@@ -246,7 +246,7 @@ Each seed below passed when it was run again with its mend.
 | 7400582 | A false alarm of P9. A cancel was answered `pending`, and its receipt rested on a commit that the view lacked, in which another's move had taken the booking's id. The crew had been told of no slots, and had none. | Such a view owes no change, like one that has that commit. Only the seed shows this. |
 | 7400763 | The simulated office. A hold waited for a thief, and for an honest laptop with two writes of his that nobody else would take. The judge allowed only the first. The laptop rightly waits until he is revoked, and nobody revoked him. | In just that state the office revokes him, 30 s before the unchanged limit. The hold must then stand down. Only the seed shows this. |
 
-A second reader accepted the excuses for 7400509 and 7400582. Unlike those, the mend for 7400763 had not been read when this was written.
+A second reader accepted all three mends. The two excuses cover nothing that is promised, and [the threats](../spec/threats.md) already say that a thief can keep a hold in force until he is revoked.
 
 Plain seed 7100425 took four minutes, or 157 s of a core. It drew the largest bulk, 68,000 writes, beside eight clients that act every 100 ms and whose views are judged. That judging was 53% of its profile.
 A quarter was `doubtRevoked`, which walks all rows and notices at a revocation, as in 0.3.1. Much of that may be in the judge's replays, which we did not separate. Seed 7401147 took 11 minutes on the busy machine, and was not profiled.
