@@ -1,7 +1,7 @@
 # The figures of 0.4.0, in turns with earlier releases
 
-**Figure.** The voters commit 1.9 times as fast as those of 0.3.1 (027dbb4e), and 2.0 times on a bad day. Twenty camps on one machine settle in 49 s, against 68. One camp on `geo` takes 10.6 s, against 11.1, and the first version (3a356a2) still beats it with 9.5.
-On a bad day one camp has become 0.5 s slower. [the-last-returns](the-last-returns.md) has the runs on many machines.
+**Figure.** The voters commit 1.9 times as fast as those of 0.3.1 (027dbb4e), and 2.0 times on a bad day. Twenty camps on one machine settle in 49 s, against 68. One camp on `geo` takes 10.4 s, against 11.2, and the first version (3a356a2) still beats it with 9.5.
+On a bad day one camp has become 0.5 s slower, and the rate that commits within 250 ms has not risen. [the-last-returns](the-last-returns.md) has the runs on many machines.
 
 ## The method
 
@@ -77,3 +77,24 @@ The same command on `geo`, with seeds 4300 to 4302. All runs but d6b6db2c's seco
 
 Half a second of the gap is the 6% more bytes that a write takes now. We have not traced the other 0.3 s.
 Both 67e16ddc and d6b6db2c had a change to the order of edits that was taken back before the release.
+
+## The last runs
+
+The first two scenarios ran at f0a0f9fc with seeds 4500 to 4502, and the others at 69f38c73 with 4400 to 4402.
+
+| | 027dbb4e | 0.4.0 |
+|-|-|-|
+| `settle --history 200000 --size small`: time to settle, s | 11.33, 10.93, 11.16 | 10.36, 10.43, 10.48 |
+| The slowest urgent booking that was not queued; that was, s | 7.3, 5.9, 10.1; 11.3, 7.9, 11.1 | 2.1, 2.2, 2.2; 3.4, 2.3, 8.5 |
+| p99 of reads; of acknowledgements, ms | 121, 112, 125; 28, 56, 65 | 48, 19, 40; 40, 23, 56 |
+| A laptop's processor seconds; its server's | 10.7, 9.7, 9.9; 18.1, 16.9, 17.3 | 6.7, 6.1, 6.7; 12.6, 11.6, 12.4 |
+| `surge --history 200000 --size small --duration 30s --quick`: p99 of acknowledgements, ms | 12.4, 12.2, 11.0 | 12.5, 10.9, 12.6 |
+| A laptop's cores; the failover, s | 0.23, 0.22, 0.22; 0.22, 0.22, 0.21 | 0.25, 0.21, 0.26; 0.25, 0.22, 0.23 |
+| `settle --size small --quick --keep-shown --notes --packets`: time to settle, s | 15.46, 15.51, 15.58 | 15.89, 15.65, 15.03 |
+| The uplink's floor, s | 13.24, 13.36, 13.19 | 13.54, 13.48, 13.48 |
+| A laptop's processor seconds | 12.0, 11.5, 14.5 | 7.2, 9.5, 6.9 |
+| `ceiling --history 200000 --rate 24000 --steps 6 --no-model`: thousand commits a second | 39, 36, 33 | 36, 28.5, 48 |
+| The same from `--rate 32000 --steps 5`, in an earlier comparison | 14, 32, 32 | 30, 30, 36 |
+
+**The ceiling shows no gain.** Its p99 follows the host: the release held 48,000 in the run whose processors waited 1 s for the host's, and 28,500 in the one where they waited 151 s. Steady traffic shows none either.
+We did not time `--uuids`, `--full-fleet` or `thin` again, and drew no new plot of a return.
