@@ -429,6 +429,7 @@ The long runs and the fenced one had 14 of the machine's 32 cores, and the long 
 |-|-|-|-|-|-|-|-|-|
 | 27bdb42e | 30 min, seed 1402, the seventh | | | | | | | void |
 | 27bdb42e | 45 s, seed 5001, among the other work | 205,821 | 29 | 232,749 | 565 | 22.9 s | 7.7 s | **18** of "no needless wait" |
+| 52f3a543 | **30 min** at 300, seed 6201 | 1,408,853 | 1,023 | 62% | 1,230,073 | 334 | 45.9 s | 18.1 s | **0** |
 | 032f6d23 | 200 s, seed 1402, no drills, on 8 shared cores | | | | | 40 s | 27 s | not judged: our time limit ended it |
 | 032f6d23 | 30 min, seed 1402, the eighth | 8,885,217 | 1,053 | 6,761,750 | 2,637,562 | 147.2 s | 102.3 s | **1 of P7**, and 2 of the booking rules that were the judge's mistake |
 | 35ba6d65 | `--fenced`, 3 min, seed 48113 | 937,819 | 100 | 860,181 | 81 | 31.3 s | 22.1 s | 0 |
@@ -523,6 +524,9 @@ The first had stood still for five minutes, so 265,000 writes waited at the vote
 We did not measure whether the links or the primary set that pace.
 
 Seed 6105 is the first clean run of 30 minutes since 19a6b1d, at a tenth of that run's rate. It took 38.5 minutes in all, of which 2.3 went to judging, and up to 10.4 GB of disk. Seed 6107 took 42 minutes, 3.2 of them for judging, and 11.7 GB.
+
+Seed 6201 had the release's replicas, after a change to the order of edits was taken back and a frozen voter's hold was mended. It began before 6107 had ended, and so is no second try. It had a high priority and no cores of its own. The load was 100 to 350 during its faults, and about 25 as it settled.
+For 32% of its time nothing was committed though a sound majority was linked, for 16 s at the longest. We did not trace those spells.
 
 #### Why seed 6107 failed
 

@@ -2,7 +2,7 @@
 
 **Decision.** When a replacement has left two voters that wait for camps which the faults keep away, `emberlab torture` runs the `voters force` that `status` names. The long run before a release is `--fenced --rate 300`, where it was 3,000. The judge is unchanged.
 
-**Figure.** A run without the force committed nothing for 89% of its time, and not at all in its last five minutes. With it, and at the lower rate, a run of 30 minutes stood still for 71% and was clean. The next failed, on a machine with ten times more work than processors. [fault-runs](fault-runs.md#the-runs-of-the-release) has every run.
+**Figure.** A run without the force committed nothing for 89% of its time, and not at all in its last five minutes. With it, and at the lower rate, a run of 30 minutes stood still for 71% and was clean. The next failed, on a machine with ten times more work than processors, and the third was clean. [fault-runs](fault-runs.md#the-runs-of-the-release) has every run.
 
 **We would undo** the force if a replacement no longer passed through two voters, and raise the rate on a machine whose cores the run has to itself.
 
