@@ -250,3 +250,8 @@ A second reader accepted all three mends. The two excuses cover nothing that is 
 
 Plain seed 7100425 took four minutes, or 157 s of a core. It drew the largest bulk, 68,000 writes, beside eight clients that act every 100 ms and whose views are judged. That judging was 53% of its profile.
 A quarter was `doubtRevoked`, which walks all rows and notices at a revocation, as in 0.3.1. Much of that may be in the judge's replays, which we did not separate. Seed 7401147 took 11 minutes on the busy machine, and was not profiled.
+
+### Plain seed 71
+
+CI then failed on one of its own seeds. The cluster had one voter's name and five servers with wrong clocks. It settled as its last machines were still linking, and its primary then waited for two clocks to agree, as [the specification](../spec/events.md) says.
+The simulated operator, who sets the clocks when a status asks for that, looked only until the cluster had settled. So the acknowledgements that end a run waited for ever. That operator now looks during their wait too, under the same limit, and still does nothing for one wrong clock beside two right ones.

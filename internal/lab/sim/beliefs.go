@@ -370,6 +370,9 @@ func (p *process) acknowledgeAll(listed []client.Change) {
 	}
 	w.await("P7", func() error {
 		if i := slices.IndexFunc(ids, func(id string) bool { return l.first[id] == 0 }); i >= 0 {
+			for _, m := range w.honest() { // clocks may come into dispute only now, as the last voters link
+				w.settleClocks(m.process.reporter().Status())
+			}
 			return fmt.Errorf("%s has not committed", ids[i])
 		}
 		return nil
