@@ -22,6 +22,7 @@ export const NOT_ON_DISK = 'This device has not stored it yet, so keep the page 
 export function sayUnsaved(about) {
   const prospect = entries().filter(isUnsent).every(({ write }) => isOnDisk(write.id)) ? 'This page will keep trying while it is open.' : NOT_ON_DISK;
   say($('#done'), `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. ${prospect}`);
+  correctUnsaved();
 }
 
 // recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
@@ -30,11 +31,32 @@ export function recallUnsent() {
   if (unsent.length) sayUnsaved(someOf(unsent.map(({ about }) => about)));
 }
 
-addEventListener('saved', ({ detail }) => say($('#done'), `Saved: ${someOf(detail)}.`));
+const saySaved = (abouts) => say($('#done'), `Saved: ${someOf(abouts)}.`);
+
+// The tabs share an outbox, so another may send this tab's write and get its answer.
+const tabs = new BroadcastChannel(`${settings.prefix}saved`);
+let savedElsewhere = []; // since this tab's last write began
+
+function correctUnsaved() {
+  const said = $('#done').textContent;
+  const about = said.startsWith(UNSAVED) && savedElsewhere.find((words) => said.includes(`: ${words}. It may`));
+  if (about) saySaved([about]);
+}
+
+tabs.addEventListener('message', ({ data }) => {
+  savedElsewhere = data;
+  correctUnsaved();
+});
+
+addEventListener('saved', ({ detail }) => {
+  saySaved(detail);
+  tabs.postMessage(detail);
+});
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
   say($('#done'), '');
+  savedElsewhere = [];
   const result = await submit(write, details);
   if (write.book && result?.outcome === 'booked') dispatchEvent(new CustomEvent('booked', { detail: result.id }));
   if (!result) sayUnsaved(details.about);
