@@ -30,6 +30,7 @@ import (
 type tracker struct {
 	reads  *reader
 	writes *writer
+	gate   *gate
 
 	mu     sync.Mutex
 	latest map[string]sighting // by resource
@@ -138,7 +139,7 @@ func (t *tracker) postPositions(c *call) (any, error) {
 			}
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, t.gate.recheck(c)); err != nil {
 		return nil, err
 	}
 	slices.Sort(far)

@@ -86,7 +86,7 @@ func New(cfg Config) *Server {
 	s.reads = reader{node: cfg.Node, lab: cfg.Lab}
 	s.writes = writer{node: cfg.Node, identity: cfg.Identity, tokens: s.tokens}
 	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
-	s.tracker.reads, s.tracker.writes = &s.reads, &s.writes
+	s.tracker.reads, s.tracker.writes, s.tracker.gate = &s.reads, &s.writes, &s.gate
 	s.events.watcher.node, s.events.status.read = cfg.Node, s.operator.status
 	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
 	s.operator = operator{node: cfg.Node, gate: &s.gate, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
@@ -198,6 +198,9 @@ type call struct {
 	unread string
 	// garbled is set if a write goes on without some of its session.
 	garbled bool
+
+	admitted bool // its token was good when it came
+	stored   bool // its writes are on disk
 }
 
 // A rawAnswer is one that is not a JSON value. It writes itself, headers and all.
@@ -219,8 +222,9 @@ func (s *Server) handler(rt route) routeHandler {
 		if err == nil {
 			answer, err = rt.serve(c)
 		}
-		if err == nil && rt.rights != anybody && rt.method == http.MethodGet {
-			err = s.gate.recheck(c) // what it waited for may have been its own revocation
+		// What it waited for may have been its own revocation. A write is judged before it is stored, and then gets its result.
+		if c.admitted && !c.stored {
+			err = cmp.Or(s.gate.recheck(c), err)
 		}
 		if s.Node.Panicked() {
 			err = node.ErrStopped
@@ -235,6 +239,7 @@ func (s *Server) admit(c *call, rt route) error {
 	var refusal, garbled error
 	if rt.rights != anybody {
 		if refusal = s.gate.authorize(c, rt); refusal == nil {
+			c.admitted = true
 			admitSender(c.r)
 		}
 	}

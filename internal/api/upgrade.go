@@ -94,7 +94,7 @@ func (o *operator) upgrade(c *call) (any, error) {
 	results, err := o.node.Submit(c.r.Context(), &replica.WriteCall{
 		Writes: []replica.Write{{ID: id, Request: &request}}, Token: c.bearer, Session: new(session.Session), Wait: c.query.timeout,
 	})
-	switch {
+	switch c.stored = err == nil; {
 	case err != nil:
 		return nil, err
 	case results[0].Commit == 0:

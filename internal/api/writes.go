@@ -140,7 +140,7 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 		return w.Request.Op == booking.PutIncident || w.Request.Op == booking.PutLimit
 	})
 	answers, err := wr.node.Submit(c.r.Context(), call)
-	c.stale = call.Stale()
+	c.stale, c.stored = call.Stale(), call.Accepted()
 	if registers {
 		wr.warner.wake()
 	}

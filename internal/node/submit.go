@@ -13,6 +13,9 @@ import (
 // errFilledUp is no refusal: the write is in the log, and is saved once there is room.
 var errFilledUp = errors.New("its disk has filled up under this write, which may yet be stored")
 
+// errTokenRevoked refuses a write whose token was revoked while it was being sent, or waited for its turn.
+var errTokenRevoked = errors.New("the token has been revoked")
+
 // Submit carries a call out, and returns its results once its writes are on disk.
 func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Result, error) {
 	came := time.Now()
@@ -53,6 +56,9 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 	var committed chan struct{}
 	var answer unsent
 	err = sh.call(func(sv *replica.Service) (err error) {
+		if !c.Accepted() && sh.barred.Load().Token(c.Writes[0].Request.By) {
+			return errTokenRevoked
+		}
 		switch wait, err = sv.Advance(c, time.Since(came)); wait.For {
 		case replica.Saved: // the channel is taken during the step, whose own output may close it
 			if event = sh.saved.next(); sh.folder.LacksRoom() {
