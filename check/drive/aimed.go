@@ -117,7 +117,7 @@ func (s scene) revokeInTheDark() {
 	})
 }
 
-// damageWrites flips a bit in a write that only one disk has. Some 16 KiB of its author's writes wait behind it.
+// damageWrites flips a bit in both copies of a write that only one disk has. Some 16 KiB of its author's writes wait behind it.
 func (s scene) damageWrites() {
 	camp := s.inSite(pick(s.dice, s.servers()).Site)
 	alone, neighbours := last(camp), camp[:len(camp)-1]

@@ -20,7 +20,7 @@ func storeFiles(r *replica, store string) (map[string][]byte, error) {
 	entries, err := os.ReadDir(filepath.Join(r.Dir, store))
 	files := map[string][]byte{}
 	for _, entry := range entries {
-		if extension := filepath.Ext(entry.Name()); err == nil && (extension == ".log" || extension == ".sst") {
+		if extension := filepath.Ext(entry.Name()); err == nil && (extension == ".log" || extension == ".sst" || extension == ".spare") {
 			path := filepath.Join(r.Dir, store, entry.Name())
 			files[path], err = os.ReadFile(path)
 		}
@@ -28,19 +28,21 @@ func storeFiles(r *replica, store string) (map[string][]byte, error) {
 	return files, err
 }
 
-// flipBitIn damages the note of a tentative book. It looks for several parts of that, since a block may end inside one.
+// flipBitIn damages every copy of a tentative book's note. It looks for several parts of that, since a block may end inside one.
 func (l *lab) flipBitIn(r *replica, w record.Write) {
 	l.step(record.Step{Kind: record.Damage, Target: r.Name, Write: w.ID}, func() error {
 		files, err := storeFiles(r, "writes")
+		missing := fmt.Errorf("no file has the note of %s", w.ID)
 		for path, content := range files {
 			for _, part := range []string{w.Book.Note[:20], w.Book.Note[20:40]} {
 				if at := bytes.Index(content, []byte(part)); at >= 0 {
 					content[at] ^= 1
-					return os.WriteFile(path, content, 0o600)
+					missing, err = nil, errors.Join(err, os.WriteFile(path, content, 0o600))
+					break
 				}
 			}
 		}
-		return errors.Join(err, fmt.Errorf("no file has the note of %s", w.ID))
+		return errors.Join(err, missing)
 	})
 }
 

@@ -73,9 +73,13 @@ func (sh *shell) lossAlarm(r replica.Reporter) string {
 		return ""
 	}
 	log, _ := r.Inspect()
-	return fmt.Sprintf("this replica's store of tentative writes was damaged: %d writes were salvaged, and %d are known to be missing, unless another replica has them. "+
-		"The last writes before a restart may be missing too. Have the crews check their bookings, check the disk, and then delete %s to end this alarm",
-		loss.Kept, loss.Missing(log.Held), filepath.Join(sh.cfg.Dir, loss.Aside))
+	where := loss.Whereabouts(log.Held)
+	if where != "" {
+		where = ", unless another replica has them: " + where
+	}
+	return fmt.Sprintf("this replica's store of tentative writes was damaged: %d writes were salvaged, and %d are known to be missing%s. "+
+		"If both copies were hit, the last writes before a restart may be missing too. Have the crews check their bookings, check the disk, and then delete %s to end this alarm",
+		loss.Kept, loss.Missing(log.Held), where, filepath.Join(sh.cfg.Dir, loss.Aside))
 }
 
 // troubles stands for lossAlarm and shunAlarm.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -33,7 +32,7 @@ var harms = map[string]func(*rand.Rand, []byte) []byte{
 
 func TestAnyFileOfAHomeIsDamagedShortenedOrDeleted(t *testing.T) {
 	long.Only(t)
-	waiting := map[string][]byte{} // by id, the record of each write that only the laptop has
+	var waiting []string // the writes that only the laptop has
 	s := story{homes: voterAndLaptop, prepare: func(r *powerRig) {
 		r.useAll()
 		settled := len(r.told)
@@ -45,11 +44,10 @@ func TestAnyFileOfAHomeIsDamagedShortenedOrDeleted(t *testing.T) {
 			r.stop("laptop")
 		}
 		for f := range r.told[settled:].facts("acknowledged") {
-			waiting[f.id] = nil
+			waiting = append(waiting, f.id)
 		}
 	}}
 	sound, told := s.setUp(t)
-	findRecords(newPowerRig(t, s, sound.write(t), "127.0.0.1"), waiting)
 
 	largest := map[string]string{} // of each kind of file
 	for path, data := range sound {
@@ -77,20 +75,8 @@ func TestAnyFileOfAHomeIsDamagedShortenedOrDeleted(t *testing.T) {
 	all.Wait()
 }
 
-// findRecords gives each waiting write bytes from the start of its record: its signature.
-func findRecords(r *powerRig, waiting map[string][]byte) {
-	cfg := r.config("laptop")
-	folder := must(openFolder(cfg.Dir, cfg.Identity, keepAll))
-	defer folder.Close()
-	for _, w := range must(folder.Tail.Load()) {
-		if _, waits := waiting[w.ID]; waits {
-			waiting[w.ID] = w.Proof.Signature[:]
-		}
-	}
-}
-
 // outlive puts what is left of a file in its place, and holds the cluster to all that its clients were told.
-func (r *powerRig) outlive(path string, whole, left []byte, waiting map[string][]byte) {
+func (r *powerRig) outlive(path string, whole, left []byte, waiting []string) {
 	mustDo(r.t, os.Remove(r.path(path)))
 	if left != nil {
 		mustDo(r.t, os.WriteFile(r.path(path), left, 0o600))
@@ -124,11 +110,8 @@ func (r *powerRig) outlive(path string, whole, left []byte, waiting map[string][
 		e, _, _ := voter.shell.Load().folder.History.Commit(c + 1) // the only voter goes on without old commits that it can't read
 		commits[e.ID]++
 	}
-	const near = 5 << 10 // to a record lies the header of its block, which has its key
-	for id, record := range waiting {
-		at := max(bytes.Index(whole, record[:len(record)/2]), bytes.Index(whole, record[len(record)/2:])) // a log may have a header in between
-		hit := at >= 0 && !bytes.Contains(left, whole[max(0, at-near):min(len(whole), at+near/5)])
-		if commits[id] != 1 && (commits[id] > 1 || !hit || !strings.Contains(laptop.Status().Alarm, "salvaged")) {
+	for _, id := range waiting {
+		if commits[id] != 1 {
 			r.t.Errorf("%s has committed %d times; the alarm is %q", id, commits[id], laptop.Status().Alarm)
 		}
 	}

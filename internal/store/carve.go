@@ -13,7 +13,9 @@ import (
 // block's offsets through unsafe pointers. The formats are those that pebbleOptions fixes.
 
 // carvers are by the ending of a file's name. They find records whose checksums hold, in no order.
-var carvers = map[string]func(file []byte, found func(Pair)){".log": carveLog, ".sst": carveTable}
+var carvers = map[string]func(file []byte, found func(Pair)){
+	".log": carveLog, ".sst": carveTable, spareExt: func(file []byte, found func(Pair)) { carveSpare(file, found) },
+}
 
 func isSound(p Pair) bool {
 	_, err := verify(p)

@@ -29,6 +29,7 @@ type pebbleKV struct {
 	batches    uint64    // committed since the store was created
 	witness    *witness  // nil if the store is read-only
 	notes      notesCopy // only in a store of writes
+	spare      *spare    // only in a store of writes that is open for writing
 }
 
 type openMode int
@@ -117,6 +118,12 @@ func openPebble(files vfs.FS, dir string, kind storeKind, mode openMode) (*pebbl
 	if err == nil && mode == readWrite {
 		kv.witness, err = openWitness(files, dir)
 	}
+	if err == nil && mode == readWrite && kind == writesStore {
+		second := &spare{files: files, dir: dir}
+		if err = second.load(kv); err == nil {
+			kv.spare = second
+		}
+	}
 	if err != nil {
 		_ = kv.Close() // err says more
 		return nil, err
@@ -183,6 +190,7 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 	number := kv.batches + 1
 	err := kv.guard.do(func() error { return kv.commitBatch(db, number, edits) })
 	if err == nil && kv.kind == writesStore {
+		kv.spare.record(edits)
 		all := func() ([]Pair, error) { return kv.scan(db, key(notePrefix), key(notePrefix+1), math.MaxInt) }
 		err = kv.guard.room.Load().await(func() error { return kv.notes.record(number, edits, all) })
 	}
@@ -251,6 +259,9 @@ func (kv *pebbleKV) Close() error {
 	}
 	kv.db = nil
 	_, err := unlessHalted(kv.guard, func() (struct{}, error) { return struct{}{}, db.Close() })
+	if kv.spare != nil {
+		kv.spare.close()
+	}
 	if kv.witness != nil {
 		err = errors.Join(err, kv.witness.close(), kv.notes.close())
 	}

@@ -21,6 +21,9 @@ import (
 type room struct {
 	until   atomic.Pointer[context.Context] // operations wait for as long as this lasts
 	waiting atomic.Int32
+
+	dir     string
+	reserve atomic.Uint64
 }
 
 const tryForRoomEvery = 100 * time.Millisecond
@@ -46,6 +49,18 @@ func (r *room) await(operation func() error) error {
 
 // WaitForRoom has flushes wait for room instead of failing, until ctx ends.
 func (f *Folder) WaitForRoom(ctx context.Context) { f.room.until.Store(&ctx) }
+
+// SetReserve keeps so many free bytes from the files that are only copies.
+func (f *Folder) SetReserve(bytes uint64) { f.room.reserve.Store(bytes) }
+
+// reserveSlack is more than any copy takes between two looks at the disk.
+const reserveSlack = 16 << 20
+
+// exceedsReserve reports whether a copy may take some more of the disk.
+func (r *room) exceedsReserve() bool {
+	free, err := FreeBytes(r.dir)
+	return err != nil || free > reserveSlack && free-reserveSlack > r.reserve.Load()
+}
 
 // LacksRoom reports whether a flush might have to wait. It does not touch the disk.
 func (f *Folder) LacksRoom() bool {

@@ -19,7 +19,7 @@ import (
 )
 
 // Tentative writes may exist nowhere else, so a damaged store of them is salvaged: every record whose
-// own checksum holds goes into a new store, and the old one is kept beside it. See journal/salvage.md.
+// own checksum holds, there or in the spare, goes into a new store, and the old one is kept beside it. See journal/salvage.md.
 
 // ErrWritesDamaged reports damage that was met in the tentative writes of an open folder. Close the
 // folder, call CondemnWrites, and open it again.
@@ -117,7 +117,7 @@ func readAroundBadSectors(files vfs.FS, path string) ([]byte, error) {
 
 // usable returns the edits that store all records but the writes which can't be passed on, for
 // lack of their credentials or of the signature that ends their run. It also returns the pieces among them.
-func usable(records map[string][]byte) (edits []Edit, pieces []piece) {
+func usable(records map[string][]byte) (edits []Edit, pieces []foundPiece) {
 	keys := slices.Sorted(maps.Keys(records))
 	credentials, starts := map[bayou.CredentialsID]*bayou.Credentials{}, map[bayou.Name]bool{}
 	for _, k := range keys {
@@ -138,14 +138,16 @@ func usable(records map[string][]byte) (edits []Edit, pieces []piece) {
 		ws, _ := unpackPiece(records[k], credentials) // what fails is a gap, and is counted as that
 		for len(ws) > 0 {
 			if last := ws[len(ws)-1]; last.EndsRun() || starts[bayou.Name{Stream: last.Stream, Seq: last.Seq + 1}] {
-				edits, pieces = append(edits, put(pieceOf(ws).key(), packPiece(ws))), append(pieces, pieceOf(ws))
+				edits, pieces = append(edits, put(pieceOf(ws).key(), packPiece(ws))), append(pieces, foundPiece{pieceOf(ws), ws[0].ID, last.ID})
 				starts[ws[0].Name] = true
 				break
 			}
 			ws = ws[:len(ws)-1]
 		}
 	}
-	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.first, b.first)) })
+	slices.SortFunc(pieces, func(a, b foundPiece) int {
+		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.first, b.first))
+	})
 	return edits, pieces
 }
 

@@ -55,6 +55,7 @@ func copyOf(t *testing.T, dir string) string {
 func TestASalvageKeepsEveryWriteWhoseRecordIsSound(t *testing.T) {
 	long.Only(t)
 	sound, rng := darkCampsFolder(t), rand.New(rand.NewPCG(1, 0))
+	removeAll(spareFiles(sound)) // as if the damage had taken those too
 	salvages := 0
 	for _, file := range must(os.ReadDir(filepath.Join(sound, "writes"))) {
 		whole := must(os.ReadFile(filepath.Join(sound, "writes", file.Name())))
@@ -184,6 +185,7 @@ func FuzzCarving(f *testing.F) {
 func TestOneFlippedBitInATableLosesNoWrite(t *testing.T) {
 	long.Only(t)
 	sound, rng := darkCampsFolder(t), rand.New(rand.NewPCG(1, 0))
+	removeAll(spareFiles(sound)) // as if the damage had taken those too
 	name := "writes/" + filepath.Base(must(filepath.Glob(filepath.Join(sound, "writes", "*.sst")))[0])
 	whole := must(os.ReadFile(filepath.Join(sound, name)))
 	for i := range 40 {

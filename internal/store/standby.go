@@ -47,7 +47,7 @@ func (s *folderStore) lackOfRoom() error {
 	for _, e := range s.content {
 		size += uint64(len(e.Key) + len(e.Value) + editOverheadMax)
 	}
-	return lackOfRoom(s.folder.dir, 2*size) // a compaction may copy it all
+	return lackOfRoom(s.folder.dir, 3*size) // for the second copy, and a compaction may copy it all
 }
 
 func (s *folderStore) openForWriting() error {

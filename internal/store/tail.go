@@ -302,6 +302,9 @@ func (t *Tail) takeBatch() tailBatch {
 	return batch
 }
 
+// pieceBytes is small, since damage costs a whole piece. One that is a single run may be larger.
+const pieceBytes = 3 << 10
+
 // pieceLength returns how many of the leading writes can be packed as one piece.
 // A full one ends where a run does, so that it has its signature even if the next is lost.
 func pieceLength(ws []*bayou.Write) int {
@@ -312,7 +315,7 @@ func pieceLength(ws []*bayou.Write) int {
 		case i == 0:
 		case w.Seq != ws[i-1].Seq+1 || (w.Proof == nil) != (ws[0].Proof == nil):
 			return i
-		case i == bayou.BlockEntriesMax || size > wire.BatchBytesMax:
+		case signed > 0 && size > pieceBytes || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax:
 			return cmp.Or(signed, i)
 		}
 		if w.EndsRun() {
