@@ -39,7 +39,11 @@ func CheckIf(text string) error { return source{text, true}.compiled().err }
 
 // If reports whether the condition of an alternative is met, or ran out of work, and charges for that.
 func (e *Evaluator) If(text string, f Facts, b Budget) (met, ranOut bool) {
-	met, cost := e.find(source{text, true}, b).evaluate(&facts{f, b}, 0)
+	asked := &facts{Facts: f, budget: b}
+	met, cost := e.find(source{text, true}, b).evaluate(asked, 0)
+	if asked.panicked != nil {
+		panic(asked.panicked)
+	}
 	b.Charge(workPerCondition+cost*workPerCELUnit, workPerCondition+cost*workPerCELUnit)
 	return met, b.Left() < 0 || cost > costMax
 }
@@ -101,6 +105,11 @@ func (q *query) expand(f cel.MacroExprFactory, _ ast.Expr, args []ast.Expr) (ast
 
 func (q *query) call(args ...ref.Val) ref.Val {
 	f, texts := args[0].(*facts), make([]string, len(args)-1)
+	defer func() {
+		if f.panicked = recover(); f.panicked != nil {
+			panic(f.panicked) // which ends the evaluation
+		}
+	}()
 	for i := range texts {
 		texts[i] = string(args[i+1].(types.String))
 	}
@@ -161,6 +170,8 @@ func mentionsIn(parsed *ast.AST) (m Mentions) {
 type facts struct {
 	Facts
 	budget Budget
+	// panicked is what a query has panicked with, as when the disk fails a read. CEL would make an error of that, and so a false.
+	panicked any
 }
 
 // ResolveName implements cel.Activation.
