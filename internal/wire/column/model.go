@@ -170,7 +170,7 @@ func (m *model) person(present bool, name string) string {
 
 // finish ends the write or entry at hand.
 func (m *model) finish(id, row string) {
-	m.carried, m.repeated = m.carried+len(id)+len(row), 0
+	m.carried += len(id) + len(row)
 	m.named, m.lastPerson = [2]string{}, nil
 	m.require(m.carried <= messageBytesMax && len(row) <= rowBytesMax, "too large")
 }

@@ -196,7 +196,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	p := new(parsedEntry)
 	replied := m.reply.asked != nil
 	m.tally++
-	if m.reply.asked = nil; !m.decoding {
+	if m.reply.asked, m.repeated = nil, 0; !m.decoding {
 		m.parseEntry(&e, p)
 	}
 	var from *sender

@@ -67,8 +67,8 @@ func (m *entryModel) want(w *schema.Shortage, h shortageHead, id string, from *s
 	}
 	if m.decoding && m.err == nil {
 		booking.SetNeeds(w, needs)
-		m.repeat(w.Searches)
 	}
+	m.repeat(w.Searches) // which counts the tags a second time, as released decoders do
 }
 
 // wantedNeeds returns nil for a plain want, which is then complete.
