@@ -171,7 +171,7 @@ func SeenWrites(changes []Change) (writes []Write) {
 			writes, room = append(writes, Write{Seen: new(Seen)}), seenBytesMax-len(change.Mark)
 		}
 		seen := writes[len(writes)-1].Seen
-		seen.Marks = append(seen.Marks, strings.Split(change.Mark, ".")...) // release 0.3.1 takes those of a refilled change only one by one
+		seen.Marks = append(seen.Marks, strings.Split(change.Mark, ".")...) // a refilled change has several, and each counts against the limit of a told
 	}
 	return writes
 }

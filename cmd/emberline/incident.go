@@ -103,8 +103,6 @@ func (d *desk) incident(ctx context.Context, name string) (client.Incident, erro
 	all, err := d.AllowStale(func() {}).Incidents(ctx, client.Timeout(0))
 	if i := slices.IndexFunc(all, func(i client.Incident) bool { return fold.Same(i.Name, name) }); i >= 0 {
 		return all[i], nil
-	} else if absent(err) { // as at release 0.3.1
-		err = nil
 	}
 	return client.Incident{}, err
 }

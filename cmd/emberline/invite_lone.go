@@ -10,10 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"emberline/internal/booking"
 	"emberline/internal/enrol"
 	"emberline/internal/exchange"
-	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -27,7 +25,6 @@ type knownFleet struct {
 	live, lone map[string]bool // by name, those that are not revoked
 	sites      map[string]bool // of camps and offices, in lower case
 	listed     map[string]bool // by name, all of which a voter has heard
-	level      release.Level
 }
 
 func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
@@ -56,8 +53,7 @@ func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
 			f.sites[strings.ToLower(r.Site)] = true
 		}
 	}
-	status, errStatus := d.Status(ctx)
-	f.level, f.err = release.Level(status.Level), errors.Join(errKeys, err, errStatus)
+	f.err = errors.Join(errKeys, err)
 	return f
 }
 
@@ -141,9 +137,6 @@ func (c *inviteCmd) loneNames() (names []string, err error) {
 
 // admit says why some lone replicas can't be added, if so.
 func (f knownFleet) admit(names []string, replaces bool) error {
-	if f.level < booking.AgencyLevel { // until then a voter may go back to release 0.3.1, whose force would overlook a dark one
-		return fmt.Errorf("lone replicas need rules level %d, and level %d is in force; an administrator raises it with `emberline upgrade`", booking.AgencyLevel, f.level)
-	}
 	count := len(f.live)
 	for name := range f.listed {
 		if !f.live[name] {

@@ -5,18 +5,9 @@ import (
 	"testing"
 )
 
-func TestLoneReplicasNeedTheLevelThatEveryVoterHasUpgradedTo(t *testing.T) {
-	if err := (knownFleet{level: 4}).admit([]string{"t1"}, false); err == nil || !strings.Contains(err.Error(), "emberline upgrade") {
-		t.Errorf("at level 4: %v", err)
-	}
-	if err := (knownFleet{level: 5}).admit([]string{"t1"}, false); err != nil {
-		t.Errorf("at level 5: %v", err)
-	}
-}
-
 func TestARefusedInvitationListsEveryNameThatIsTaken(t *testing.T) {
 	lone := map[string]bool{"t1": true, "t2": true}
-	fleet := knownFleet{level: 5, live: lone, lone: lone, sites: map[string]bool{"ridge": true}}
+	fleet := knownFleet{live: lone, lone: lone, sites: map[string]bool{"ridge": true}}
 	err := fleet.admit([]string{"t1", "T2", "t3", "Ridge"}, false)
 	for _, want := range []string{"t1 is enrolled already", "T2 is enrolled already as t2", "Ridge is the name of a camp"} {
 		if err == nil || !strings.Contains(err.Error(), want) {

@@ -40,6 +40,8 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 	}
 	if c.Site == "" {
 		return node.Config{}, errors.New("give --site, the camp or office that this replica is in")
+	} else if err := trust.CheckSite(c.Site); err != nil {
+		return node.Config{}, exitError{exitInvalid, fmt.Errorf("--site: %w", err)}
 	}
 	log = log.With("replica", identity.Name)
 	return node.Config{

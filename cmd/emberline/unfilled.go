@@ -156,10 +156,7 @@ func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, 
 		return "-", err
 	}
 	var free []string
-	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags}
-	if strings.Contains(like.Where, "attrs.") { // release 0.3.1 takes no condition here
-		search.Where = like.Where
-	}
+	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags, Where: like.Where}
 	for r, err := range d.Available(ctx, search, c.view(), client.PageSize(shown)) {
 		if err != nil {
 			return "", err

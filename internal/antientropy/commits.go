@@ -24,6 +24,14 @@ type Commits struct {
 // more like it follow.
 func (d *Commits) Costly() bool { return d.Kind == Far && d.UpTo-d.After > 2*bayou.BlockEntriesMax }
 
+// Uncoded returns the same commits, to be read from the history and not from the coded log.
+func (d *Commits) Uncoded() *Commits {
+	if d == nil {
+		return nil
+	}
+	return &Commits{History: d.History, After: d.After, UpTo: d.UpTo, Kind: d.Kind, last: d.last}
+}
+
 // Rest returns what may follow o, which has ended with the commit last, though the session is not asked again.
 // That is nothing unless more receipts are due, or the peer is still far from the head. Another voter's heartbeats must not wait at all.
 //

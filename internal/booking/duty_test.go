@@ -142,12 +142,12 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			f.do("b:1", wants("A1000-1100").from(ben), "booked A1000-1100")
 			camp.returns("booked A1100-1160", "rejected over_limit")
 		},
-		"a ticket has no cause that release 0.3.1 lacks": func(f *fire) {
+		"a ticket keeps the cause": func(f *fire) {
 			f.do("a:1", wants("A1000-1100"), "booked A1000-1100")
 			for id, c := range map[string][2]string{"a:2": {"AB1100-1160", "booked B1100-1160"}, "a:3": {"A1100-1160", "rejected over_limit"}} {
 				retry := wants(c[0])
 				equal(f.T, "it fits", retry.UseTicket(f.Tables, id, f.leave("camp").send(id, retry, c[1])), true)
-				equal(f.T, "its cause", retry.Shown.Cause, schema.CauseHeld)
+				equal(f.T, "its cause", retry.Shown.Cause, schema.CauseOverLimit)
 			}
 		},
 	})

@@ -35,8 +35,7 @@ var fieldLevels = [256]release.Level{
 // AgencyLevel is the rules level of incidents, attributes, duty limits, told and a tracker's rights.
 const AgencyLevel release.Level = 5
 
-// AgencyField returns the path of a field for which a request needs AgencyLevel, or "". Below that level no replica accepts
-// such a request, since a replica of release 0.3.1 could not even pass on some of them.
+// AgencyField returns the path of a field for which a request needs AgencyLevel, or "". Below that level no replica accepts such a request.
 func (r *Request) AgencyField() string {
 	switch op := r.Op.String(); {
 	case r.By.Rights == schema.Track:

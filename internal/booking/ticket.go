@@ -81,11 +81,9 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	return Ticket(b)
 }
 
-// fixForTicket makes a release that gives no time mean the same in a later copy. It also words a duty limit as a clash, since a
-// replica of release 0.3.1 would take a ticket with that cause for a forgery, and refuse the retry.
+// fixForTicket makes a release that gives no time mean the same in a later copy.
 func (r *Request) fixForTicket() {
 	setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0)
-	setIf(&r.Shown.Cause, schema.CauseHeld, r.Shown.Cause == schema.CauseOverLimit)
 }
 
 // isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.

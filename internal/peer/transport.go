@@ -28,6 +28,7 @@ type Transport struct {
 	outward        *tls.Config // for dials that may leave the site
 	streams        sync.Map    // those that a voter has answered, by streamKey, while they last
 	patient        sync.Map    // the addresses for which an attempt is waiting for patientMax
+	garbled        sync.Map    // when each peer last said that it could not read a frame
 	guests         *Guests
 	congestion     string
 	dialer         *net.Dialer

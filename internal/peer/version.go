@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,13 +21,10 @@ const rangeWait = 3 * time.Second
 type VersionError struct {
 	Peer     string
 	Min, Max uint16 // the peer's range, or zeros if it named none
-	Release  string // the peer's, if that has a version in common and is too old all the same
 }
 
 func (e *VersionError) Error() string {
-	if e.Release != "" {
-		return fmt.Sprintf("no link to %s: it runs release %s, which is too old for this replica (release %s); upgrade %s", e.Peer, e.Release, release.Name, e.Peer)
-	} else if e.Max == 0 {
+	if e.Max == 0 {
 		return fmt.Sprintf("no link to %s: it names no link version, so it may be a build from before 0.1.0", e.Peer)
 	}
 	older := "this replica"
@@ -37,14 +33,6 @@ func (e *VersionError) Error() string {
 	}
 	return fmt.Sprintf("no link to %s: it speaks link versions %d to %d, and this replica (release %s) speaks %d to %d; upgrade %s",
 		e.Peer, e.Min, e.Max, release.Name, release.LinkMin, release.LinkMax, older)
-}
-
-// CheckBuild returns a VersionError if the build that a peer's Hello names is too old for a link.
-func (c *Conn) CheckBuild(b release.Build) error {
-	if b.Level < release.PeerLevelMin {
-		return &VersionError{Peer: c.Name, Min: b.LinkMin, Max: b.LinkMax, Release: cmp.Or(b.Name, "unknown")}
-	}
-	return nil
 }
 
 // An offer is what a dialer has named in its first message.

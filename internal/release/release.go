@@ -15,19 +15,18 @@ import (
 	"strings"
 )
 
-// Link031 is the link version of release 0.3.1. Whatever that release can't read goes only
-// on links of a higher version.
-const Link031 = 3
+// LinkStored is the link version whose coding carried files and the voters' proposals have. No link speaks it.
+const LinkStored = 3
 
 // A Level is a rules level. They count from 1.
 type Level uint8
 
 const (
 	// Name is the release that this source is, or will become.
-	Name = "0.4.0" + nextSuffix
+	Name = "0.4.1" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
-	LinkMin, LinkMax = Link031, 4 + nextStep
+	LinkMin, LinkMax = 4, 4 + nextStep
 
 	// Folder is the format of a data folder that this build makes, and of its backups.
 	Folder = 7
@@ -36,8 +35,6 @@ const (
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
 	LevelMax Level = 5 + nextStep
-	// PeerLevelMin is the least that a peer must know. Release 0.3.0 speaks link version 3 too, and differs in this.
-	PeerLevelMin Level = 4
 	// LevelMin is the lowest at which this build decides writes. A cluster that was at a lower one is at this from its first start.
 	LevelMin Level = 3
 )

@@ -94,7 +94,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 			*w = a.writes[prior.first]
 		} else {
 			d := o.decide(w, prior)
-			if c.Urgent && len(ids) == 1 {
+			if o.makeSendable(w, d); c.Urgent && len(ids) == 1 {
 				express, a.queued = o.express(w.id, prior, d)
 			}
 			o.record(w, prior, d)
@@ -121,8 +121,9 @@ func (sv *Service) restsOnItsWord(c *WriteCall) bool {
 
 // sendAhead adds an urgent write's express copy. Failing that, the ordinary one commits in its turn.
 func (sv *Service) sendAhead(c *WriteCall, id string, express *booking.Request) (name bayou.Name) {
-	if out, err := sv.newCopier(c, true); err == nil {
-		out.add(id, express.Encode(), express.By)
+	body := express.Encode()
+	if out, err := sv.newCopier(c, true); err == nil && booking.Check(body) == nil {
+		out.add(id, body, express.By)
 		name, _ = out.finish()
 		sv.db.view.Look()
 	}

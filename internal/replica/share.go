@@ -7,9 +7,6 @@ import (
 	"emberline/internal/topology"
 )
 
-// referralsFrom is the first link version whose sites heed a referral.
-const referralsFrom = 4
-
 // shareSites has a voter weigh its load against the others'; see topology.Sharer.
 func (r *Replica) shareSites(now time.Duration) {
 	if !r.isVoter() {
@@ -40,7 +37,7 @@ func (r *Replica) fedSites() (sites []topology.Site) {
 		if status := l.Peer.Status(); status.Follow {
 			sites = append(sites, topology.Site{
 				Share: &l.share, Queues: l.trickles, Sent: l.Sent.Load(), Hungry: l.Session.Commit()+r.ReceiptLag < head,
-				Movable: l.Version >= referralsFrom && l.queued == 0 && l.Session.Drained(), Current: status.Commit+antientropy.CatchingUpLag > head,
+				Movable: l.queued == 0 && l.Session.Drained(), Current: status.Commit+antientropy.CatchingUpLag > head,
 			})
 		} else {
 			l.share = topology.Share{}

@@ -66,6 +66,9 @@ func validateName(name string) error {
 	return nil
 }
 
+// CheckSite says why a text can't name a site, if so.
+func CheckSite(site string) error { return validateWord(site) }
+
 func validateWord(word string) error {
 	if !wordPattern.MatchString(word) {
 		return fmt.Errorf("%q can't be a name or a site: use 1 to 64 letters, digits, dots, dashes and underscores", word)

@@ -54,7 +54,7 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 func (e *Encoder) farCommits(b bayou.Block) (frame []byte, ok bool) {
 	entries := e.ahead.leaveOut(b)
 	leftOut := len(b.Entries) - len(entries)
-	if e.Link != release.Link031 && leftOut == 0 && len(entries) > 0 && !isOld(b) && !e.columns.Received.HasAny(b.Tips) {
+	if e.Link != release.LinkStored && leftOut == 0 && len(entries) > 0 && !isOld(b) && !e.columns.Received.HasAny(b.Tips) {
 		frame, ok = e.patterns.Append(appendFarHead([]byte{byte(kindPatternCommits), Version}, b), b)
 	}
 	if !ok {

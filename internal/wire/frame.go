@@ -23,6 +23,9 @@ const FrameMax = blockRowsMax + requestRowsMax + 1<<10
 // ErrVersion marks input from a build with another Version.
 var ErrVersion = errors.New("format version mismatch")
 
+// ErrFrame marks every error of a Decoder.
+var ErrFrame = errors.New("bad frame")
+
 // cutVersion checks and removes the version that leads data.
 func cutVersion(data []byte) ([]byte, error) {
 	if len(data) == 0 {
@@ -81,7 +84,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Clone(e.pass(m))
 	case Part:
 		return slices.Concat(head, PackPart(m))
-	case Revoked, Optional:
+	case Revoked, Optional, Garbled:
 		return head
 	case Arbitration:
 		return slices.Concat(head, m)
@@ -135,11 +138,11 @@ func NewDecoder() *Decoder { return &Decoder{} }
 // Packed fields of Commits and Receipts. Commits may be Lent, and are then good until they are released.
 func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
-		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
+		return nil, fmt.Errorf("%w: %d bytes", ErrFrame, len(frame))
 	}
 	m, err := d.decode(kind(frame[0]), frame[1:])
 	if err != nil {
-		return nil, fmt.Errorf("bad frame of kind %d: %w", frame[0], err)
+		return nil, fmt.Errorf("%w of kind %d: %w", ErrFrame, frame[0], err)
 	}
 	return m, nil
 }
@@ -187,6 +190,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
+	case kindGarbled:
+		return Garbled{}, nil
 	case kindArbitration:
 		return Arbitration(bytes.Clone(body)), nil
 	case kindGroup:

@@ -298,6 +298,9 @@ const HashesMax = 256
 // shows that its sender runs, so a replica that is too busy for its heartbeats sends an empty one.
 type Optional struct{}
 
+// Garbled is the last message of a link whose sender has got a frame that it could not decode.
+type Garbled struct{}
+
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
@@ -354,6 +357,7 @@ const (
 
 	kindHashes   = kindOptional + 1
 	kindEvidence = kindOptional + 2
+	kindGarbled  = kindOptional + 3
 )
 
 func (Hello) kind() kind    { return kindHello }
@@ -368,6 +372,7 @@ func (Census) kind() kind   { return kindCensus }
 func (Ask) kind() kind      { return kindAsk }
 func (Receipts) kind() kind { return kindReceipts }
 func (Optional) kind() kind { return kindOptional }
+func (Garbled) kind() kind  { return kindGarbled }
 func (Revoked) kind() kind  { return kindRevoked }
 func (Group) kind() kind    { return kindGroup }
 func (Writes) kind() kind   { return kindWrites }

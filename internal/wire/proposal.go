@@ -22,7 +22,7 @@ func ProposalAsColumns(b bayou.Block) []byte {
 	for i, e := range b.Entries {
 		writes[i], ws[i] = bayou.Write{Name: e.Name, ID: e.ID, Body: b.Requests[i].Body}, &writes[i]
 	}
-	coder := column.Encoder{Link: release.LinkMin, Requests: ownRequests()}
+	coder := column.Encoder{Link: release.LinkStored, Requests: ownRequests()}
 	coded, ok := coder.AppendWrites(nil, ws)
 	if !ok {
 		return nil

@@ -116,7 +116,7 @@ export class Client {
   async #mark(changes: Change[], most: number, writeOf: (marks: string[]) => Write, options: Query<"/v1/writes/batch", "post">): Promise<void> {
     const lists: string[][] = [];
     let room = 0;
-    for (const mark of changes.flatMap((change) => change.mark.split("."))) { // release 0.3.1 takes those of a refilled change only one by one
+    for (const mark of changes.flatMap((change) => change.mark.split("."))) { // a refilled change has several, and each counts against the limit of a told
       if ((room -= mark.length) < 0 || lists.at(-1)!.length === most) {
         lists.push([]);
         room = SEEN_BYTES_MAX - mark.length;

@@ -165,7 +165,7 @@ func TestEachLinkVersionHasItsOwnFrames(t *testing.T) {
 	l := newFedLog(t)
 	l.grow(2000)
 	camps := []*camp{l.campAt(0), l.campAt(0), l.campAt(0), l.campAt(0)}
-	camps[1].link, camps[3].link = release.LinkMin, release.LinkMin
+	camps[1].link, camps[3].link = release.LinkStored, release.LinkStored
 	if l.catchUp(camps...); len(l.spans) != 2 || l.spans[0].link == l.spans[1].link {
 		t.Errorf("there are %d spans", len(l.spans))
 	}

@@ -54,10 +54,10 @@ func TestADutyLimitBindsWhatADarkCampHasBookedUnlessItWasCovered(t *testing.T) {
 }
 
 // The camp stays at the last release while the office begins to use level 5.
-func TestTheLastReleaseStopsAtLevel5AndLosesNothing(t *testing.T) {
+func TestTheLastReleaseFollowsToLevel5AndLosesNothing(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	l := startLab(t, cluster.Spec{Binary: buildCommit(t, lastRelease), Voters: 1, Camps: 1, Laptops: 1})
+	l := startLab(t, cluster.Spec{Binary: buildCommit(t, lastRelease), Level: 4, Voters: 1, Camps: 1, Laptops: 1})
 	l.restartAs(emberline, "voter-1")
 	l.settle()
 	desk := l.at("voter-1")
@@ -72,13 +72,12 @@ func TestTheLastReleaseStopsAtLevel5AndLosesNothing(t *testing.T) {
 	l.raiseLevel()
 	writes = append(writes, putTenderLimit("limit"))
 	l.submit(desk, writes[1])
-	l.awaitUpgradeNeeded(campServer)
-	l.awaitUpgradeNeeded(campLaptop)
+	l.awaitResult(campLaptop, "limit", "committed applied")
 
-	l.expect(l.submit(l.at(campLaptop), sixHoursOf("unaware", "T-14", 8)), "tentative booked T-14/0")
-	l.expectRejected(l.final(desk, "unaware"), client.OverLimit)
+	l.expect(l.submit(l.at(campLaptop), sixHoursOf("over", "T-14", 8)), "tentative rejected")
+	l.expectRejected(l.final(desk, "over"), client.OverLimit)
 
-	// An upgraded laptop gives a ticket that its server must take, and takes a tracker's move, which its server can't check.
+	// An upgraded laptop gives a ticket and takes a tracker's move, and its server must take both.
 	l.restartAs(emberline, campLaptop)
 	l.awaitResult(campLaptop, "limit", "committed applied")
 	l.must(l.Cut("camp-1"))

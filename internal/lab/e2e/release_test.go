@@ -121,11 +121,17 @@ func TestAnEarlierReleaseTakesBookingsAndAsksForTheUpgrade(t *testing.T) {
 	laptop.refuses("from a later release", "serve")
 }
 
-// Release 0.3.0 has a link version in common with this one, and gets no link all the same. Its cluster is at rules level 3.
-func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
+// Their clusters are at rules levels 3 and 4.
+func TestReleases03AreCutOffUntilTheyAreUpgraded(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	office, server, laptop := foundWith(t, buildCommit(t, "28fc2a94"))
+	for _, commit := range []string{"28fc2a94", "027dbb4e"} {
+		t.Run(commit, func(t *testing.T) { isCutOffUntilUpgraded(t, buildCommit(t, commit)) })
+	}
+}
+
+func isCutOffUntilUpgraded(t *testing.T, old string) {
+	office, server, laptop := foundWith(t, old)
 	all := []*computer{office, server, laptop}
 	expectAgreement(all, nil)
 	upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
@@ -133,7 +139,7 @@ func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
 	office.commits(bookTender("desk:1"))
 	office.await("naming the old server", func(s client.Status) bool {
 		return slices.ContainsFunc(s.Mismatches, func(m string) bool {
-			return strings.Contains(m, "release 0.3.0") && strings.HasSuffix(m, "upgrade server")
+			return strings.Contains(m, "link versions 3 to 3") && strings.HasSuffix(m, "upgrade server")
 		})
 	})
 	now := time.Now().Truncate(time.Minute)
@@ -152,7 +158,7 @@ func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
 
 	office.run("upgrade", "--yes")
 	laptop.await("at the highest level", func(s client.Status) bool { return s.Level == uint8(release.LevelMax) })
-	laptop.commits(cancelOf("use:2", "use:1")) // which has an effect that only that level knows
+	laptop.commits(cancelOf("use:2", "use:1")) // which has an effect that level 3 lacks
 	expectAgreement(all, writes)
 }
 
@@ -160,7 +166,7 @@ func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
 func TestBackupsOfEveryReleaseRestoreWithTheirWaitingWrites(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for _, commit := range []string{"dd8a116", "172bb3d7", "28fc2a94", lastRelease} {
+	for _, commit := range []string{"dd8a116", "172bb3d7", "28fc2a94", "027dbb4e", lastRelease} {
 		t.Run(commit, func(t *testing.T) {
 			office, server, laptop := foundWith(t, buildCommit(t, commit))
 			committed, waiting := everyOperation("early"), everyOperation("dark")

@@ -10,10 +10,9 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
-	"emberline/internal/release"
 )
 
-const lastRelease = "027dbb4e"
+const lastRelease = "6c765525"
 
 // Each machine goes to this release and back, while crews write everywhere. The last release must apply, pass on and
 // store all that this one's mended rules decide, and take over as the primary after them.
@@ -43,7 +42,7 @@ func TestThisReleaseRunsBesideTheLastAndRollsBack(t *testing.T) {
 	lead("voter-3")
 	writes := l.useTheMendedRules("camp-1-laptop-1", "voter-3", 0)
 
-	// The old primary decides what a new laptop has accepted, with hints that it doesn't know.
+	// The old primary decides what a new laptop has accepted, with its hints.
 	lead("voter-1")
 	writes = append(writes, bookTender("hinted:1"))
 	l.submit(l.at("camp-1-laptop-1"), bookTender("hinted:1"))
@@ -68,7 +67,7 @@ func TestThisReleaseRunsBesideTheLastAndRollsBack(t *testing.T) {
 
 var mendedDay = time.Date(2040, time.August, 1, 0, 0, 0, 0, time.UTC)
 
-// useTheMendedRules has a laptop of camp-1 and the primary make the results that the last release would not have made.
+// useTheMendedRules has a laptop of camp-1 and the primary make results with the latest effects and hints.
 func (l *lab) useTheMendedRules(laptop, primary string, round int) (writes []client.Write) {
 	start := mendedDay.AddDate(0, 0, round)
 	send := func(at string, w client.Write) client.Result {
@@ -120,64 +119,32 @@ func (l *lab) expectOneLog(writes []client.Write) {
 	}
 }
 
-// The last release doesn't read the list of lone replicas. After a rollback, its force would give up a dark one's final results unasked.
-func TestLoneReplicasWaitUntilThereIsNoWayBack(t *testing.T) {
-	long.Only(t)
-	t.Parallel()
-	office := newComputer(t)
-	office.binary = buildCommit(t, lastRelease)
-	office.run("init", "--api", office.api, "--listen", office.peer)
-	office.switchOn()
-	office.commits(fleet()...)
-	office.shutDown()
-	office.binary = emberline
-	office.switchOn()
-	office.commits(bookTender("desk:1"))
-	office.refuses("emberline upgrade", "invite", "t1", "--role", "lone")
-
-	office.run("upgrade", "--yes")
-	office.enrols("t1", "--role", "lone").commits(bookTender("truck:1"))
-}
-
-func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
-	long.Only(t)
-	t.Parallel()
-	upgrade{buildCommit(t, lastRelease), emberline, "0.3.1", release.Name, release.LevelMax, []client.Write{putTenderLimit("use:1")}}.follow(t)
-}
-
 // Its state is frozen, so a cover could be for a unit that has long been taken.
 func TestAReplicaThatNeedsAnUpgradeGivesNoCoversAndTakesTickets(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for name, u := range map[string]upgrade{
-		"last release": {from: buildCommit(t, lastRelease), to: emberline, use: []client.Write{putTenderLimit("use:1")}},
-		"this release": {from: emberline, to: nextRelease(t), use: []client.Write{probe("use:1")}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := startLab(t, cluster.Spec{Binary: u.from, Voters: 1, Camps: 2})
-			l.user("voter-1").expect(putRidge, 0)
-			l.settle()
-			crew := l.at(campServer)
-			l.final(crew, l.bookCovered(crew, 0).ID)
+	l := startLab(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.user("voter-1").expect(putRidge, 0)
+	l.settle()
+	crew := l.at(campServer)
+	l.final(crew, l.bookCovered(crew, 0).ID)
 
-			l.restartAs(u.to, "voter-1", "camp-2-server")
-			l.raiseLevel()
-			l.submitAll(l.at("voter-1"), u.use)
-			l.awaitUpgradeNeeded(campServer)
-			l.awaitResult("camp-2-server", "use:1", "committed applied")
-			l.must(l.Cut("camp-1"))
-			start := time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)
-			inHold := client.Write{ID: "e41.by=lab:2", Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
-			if r := l.submit(crew, inHold); r.Outcome != client.Booked || r.CoveredBy != "" {
-				t.Errorf("a booking in the camp's hold is answered %+v", r)
-			}
-
-			l.must(l.Cut("camp-2"))
-			retry := bookTender("h7:1")
-			if retry.Ticket = l.submit(l.at("camp-2-server"), retry).Ticket; retry.Ticket == "" {
-				t.Fatal("the upgraded camp gave no ticket")
-			}
-			l.submit(l.at(campServer), retry)
-		})
+	l.restartAs(nextRelease(t), "voter-1", "camp-2-server")
+	l.raiseLevel()
+	l.submit(l.at("voter-1"), probe("use:1"))
+	l.awaitUpgradeNeeded(campServer)
+	l.awaitResult("camp-2-server", "use:1", "committed applied")
+	l.must(l.Cut("camp-1"))
+	start := time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)
+	inHold := client.Write{ID: "e41.by=lab:2", Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	if r := l.submit(crew, inHold); r.Outcome != client.Booked || r.CoveredBy != "" {
+		t.Errorf("a booking in the camp's hold is answered %+v", r)
 	}
+
+	l.must(l.Cut("camp-2"))
+	retry := bookTender("h7:1")
+	if retry.Ticket = l.submit(l.at("camp-2-server"), retry).Ticket; retry.Ticket == "" {
+		t.Fatal("the upgraded camp gave no ticket")
+	}
+	l.submit(l.at(campServer), retry)
 }

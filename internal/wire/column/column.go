@@ -1,5 +1,5 @@
 // Package column encodes writes for links on which every byte counts. It also takes those commits that package pattern doesn't:
-// receipts, the replies to a backlog, and all for link version 3.
+// receipts, the replies to a backlog, and all in carried files.
 //
 // Each write or entry is taken apart into fields. A model, which both ends of a connection keep
 // in step, turns each field into a small number: its rank in a dictionary, or its
@@ -175,7 +175,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		return errors.New("columns: bad count")
 	}
 	if header&1 != 0 {
-		if n == len(message) || message[n] != oldFileLink && (message[n] < release.LinkMin || message[n] > release.LinkMax) {
+		if n == len(message) || message[n] != oldFileLink && (message[n] < release.LinkStored || message[n] > release.LinkMax) {
 			return errors.New("columns: not of a link version that this release reads")
 		}
 		d.model, n = newModel(uint16(message[n])), n+1

@@ -454,7 +454,7 @@ func TestDamagedMessagesDoNotPanic(t *testing.T) {
 		for range 1000 {
 			_, _ = new(column.Decoder).Entries(w.damaged(message), new(bayou.Loan)) // a flip in a name is no error
 		}
-		e, segments := wire.Encoder{Far: true, Link: release.Link031}, asSegments(w.inTouch(w.writes(w.others, 2*n, 1)), n)
+		e, segments := wire.Encoder{Far: true, Link: release.LinkStored}, asSegments(w.inTouch(w.writes(w.others, 2*n, 1)), n)
 		first, second := e.Encode(segments[0]), e.Encode(segments[1])
 		for range 1000 {
 			_, _ = wire.NewDecoder().Decode(w.damaged(first))
@@ -475,7 +475,7 @@ func (w *workload) damaged(message []byte) []byte {
 func FuzzDecode(f *testing.F) {
 	w := season(0)
 	for _, n := range []int{1, 8, 32, 128} {
-		for _, version := range []uint16{release.Link031, release.LinkMax} { // whose commits are columns and patterns
+		for _, version := range []uint16{release.LinkStored, release.LinkMax} { // whose commits are columns and patterns
 			e, messages := wire.Encoder{Far: true, Link: version}, w.mixed(n, n)
 			f.Add(e.Encode(messages[0]), e.Encode(messages[1]))
 		}

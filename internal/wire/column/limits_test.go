@@ -108,7 +108,7 @@ func (b bulky) result(q *booking.Request) *schema.Result {
 
 // An encoder that counts less than its decoder sends a row that the decoder refuses, where it should have fallen back on the plain form.
 func TestBothEndsCountAlikeNearTheLimits(t *testing.T) {
-	for _, version := range []uint16{release.Link031, release.LinkMax} {
+	for _, version := range []uint16{release.LinkStored, release.LinkMax} {
 		b := bulky{rand.New(rand.NewPCG(uint64(version), 1))}
 		camp := column.Requests{Sent: new(column.Crossed), Received: new(column.Crossed)}
 		voter := column.Requests{Sent: new(column.Crossed), Received: new(column.Crossed)}

@@ -65,7 +65,7 @@ type model struct {
 }
 
 func newModel(link uint16) *model {
-	m := &model{sheet: sheet{v4: link > release.Link031}, link: link, crews: map[string]*labels{}}
+	m := &model{sheet: sheet{v4: link > release.LinkStored}, link: link, crews: map[string]*labels{}}
 	m.writes.model, m.entries.model = m, m
 	m.entries.heads.exact, m.entries.reply.heads.exact, m.entries.noticeHeads.exact, m.writes.heads.exact, m.lengths.exact, m.shifts.exact = m.v4, m.v4, m.v4, m.v4, m.v4, m.v4
 	if m.bookings.limit = bookingsMax; m.isOldFile() {

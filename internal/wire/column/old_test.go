@@ -52,7 +52,7 @@ func TestLinkVersion3IsCodedAsItWasReleased(t *testing.T) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		l := map[string]*link{"UP": up, "DOWN": down}[block.Type]
 		m, err := l.decoder.Decode(block.Bytes)
-		if l.encoder.Far, l.encoder.Link = true, release.Link031; err != nil || !bytes.Equal(l.encoder.Encode(m), block.Bytes) {
+		if l.encoder.Far, l.encoder.Link = true, release.LinkStored; err != nil || !bytes.Equal(l.encoder.Encode(m), block.Bytes) {
 			t.Fatalf("the frame before the last %d bytes of the file is coded otherwise: %v", len(rest), err)
 		}
 	}

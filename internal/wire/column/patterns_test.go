@@ -69,7 +69,7 @@ func TestWholeSegmentsArriveAsNumbers(t *testing.T) {
 
 // Replies go as columns, between segments of patterns, and so does everything on a link of version 3.
 func TestWholeSegmentsArriveBesideRepliesOnEveryLink(t *testing.T) {
-	for _, version := range []uint16{release.Link031, release.LinkMax} {
+	for _, version := range []uint16{release.LinkStored, release.LinkMax} {
 		for _, w := range []*workload{season(2000), badDay(2000), agency(t)} {
 			up, down := connection()
 			up.encoder.Link, down.encoder.Link = version, version
@@ -77,7 +77,7 @@ func TestWholeSegmentsArriveBesideRepliesOnEveryLink(t *testing.T) {
 			up.carry(t, wire.Writes(backlog))
 			segments := asSegments(slices.Concat(w.inTouch(w.writes(w.others, 2000, w.run)), w.entries(backlog), oddEntries(1)), 200)
 			down.carryNumbered(t, segments)
-			if all := down.unnumbered == len(segments)-1; down.unnumbered == 0 || all != (version == release.Link031) {
+			if all := down.unnumbered == len(segments)-1; down.unnumbered == 0 || all != (version == release.LinkStored) {
 				t.Errorf("version %d: %d of %d segments came as texts", version, down.unnumbered, len(segments))
 			}
 		}

@@ -273,7 +273,7 @@ class Client:
     def _mark(self, changes: Iterable[Change], most: int | None, write_of: Callable[[list[str]], Write], options: Waiting) -> None:
         lists: list[list[str]] = []
         room = 0
-        # Release 0.3.1 takes the marks of a refilled change only one by one.
+        # A refilled change has several marks, and each counts against the limit of a told.
         for mark in (part for change in changes for part in change["mark"].split(".")):
             if len(mark) > room or len(lists[-1]) == most:
                 lists.append([])
