@@ -13,7 +13,7 @@ Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-l
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [open-answers](open-answers.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
-For what is still wrong, read [the known issues](../docs/known-issues.md), [bugs](bugs/README.md) and [laptop-cost](laptop-cost.md).
+For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs/README.md) and [laptop-cost](laptop-cost.md).
 
 These rival designs were built and measured, and can be checked out:
 

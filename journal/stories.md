@@ -128,7 +128,7 @@ Whether a camp goes by its fast laptop depends on the load, so that column's fal
 | 8039597 | A dispatcher's edit, which the crew had acknowledged, ended the crew's own later word when it committed. | Mended. |
 | 7005984 | Dispatch diverted the booking of a crew in a dark camp, and the hours are listed. | A limit. The judge misses it since the crew's last act was a read. |
 | 8029951 | Dispatch released a booking whose crew had an extension waiting in a dark camp, and the hour is listed. | We take it for the same limit. The judge misses it since the crew had left that camp. |
-| 9012239 | A crew asked again under the id of a dispatcher's book that the primary had yet to get. That is refused as `no_rights`, and not listed. | [Open](../docs/known-issues.md#needless-refusals), and so at 7dbed3d3 too. To list it would give a request's row to a crew that had only guessed another's next id. |
+| 9012239 | A crew asked again under the id of a dispatcher's book that the primary had yet to get. That is refused as `no_rights`, and not listed. | [Open](../README.md#needless-refusals), and so at 7dbed3d3 too. To list it would give a request's row to a crew that had only guessed another's next id. |
 
 We did not teach the judge those two limits, since that could only make it looser. So a run of 50,000 will mostly still fail by a story or two.
 

@@ -33,7 +33,7 @@ func matchesIn(t *testing.T, folder, ending, pattern string) []string {
 
 func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
 	tested := matchesIn(t, ".", "_test.go", `knownbug\.Stands\([\w.]+, "([A-Za-z]+-\d+)"`)
-	if listed := matchesIn(t, "docs/known-issues.md", ".md", ` \(([A-Za-z]+-\d+)\)`); !slices.Equal(listed, tested) {
+	if listed := matchesIn(t, "README.md", ".md", ` \(([A-Za-z]+-\d+)\)`); !slices.Equal(listed, tested) {
 		t.Errorf("the known issues list %v, and the tests show %v", listed, tested)
 	}
 }
@@ -41,9 +41,9 @@ func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
 func TestTheKnownIssuesAndTheLimitsLinkEveryScript(t *testing.T) {
 	scripts, err := fs.Glob(project, "known-bugs/*/*.py")
 	scripts = slices.DeleteFunc(scripts, func(path string) bool { return strings.HasPrefix(path, "known-bugs/lib/") })
-	for page, limits := range map[string]bool{"docs/known-issues.md": false, "spec/limits.md": true} {
+	for page, limits := range map[string]bool{"README.md": false, "spec/limits.md": true} {
 		own := slices.DeleteFunc(slices.Clone(scripts), func(path string) bool { return strings.HasPrefix(path, "known-bugs/limits/") != limits })
-		if linked := matchesIn(t, page, ".md", `\]\(\.\./(known-bugs/[^)]*\.py)\)`); err != nil || !slices.Equal(linked, own) {
+		if linked := matchesIn(t, page, ".md", `\]\((?:\.\./)?(known-bugs/[^)]*\.py)\)`); err != nil || !slices.Equal(linked, own) {
 			t.Errorf("%s links %v, and there are %v (%v)", page, linked, own, err)
 		}
 	}

@@ -1,9 +1,11 @@
 package origin_test
 
 import (
+	"errors"
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/origin"
 	"emberline/internal/schema"
 	"emberline/internal/trust"
@@ -28,12 +30,13 @@ func TestAVoterVouchesForWhatCameWithoutItsSignature(t *testing.T) {
 	expect(t, "another voter", connect(valley, enrol("hq", wire.Voter)).send(there), runs...)
 }
 
-// Its other signatures would not fit on the link; see spec/limits.md.
-func TestAThinnedBacklogRestsOnTheVoterThatPassedItOn(t *testing.T) {
+func TestAThinnedBacklogOutlastsTheVoterThatPassedItOn(t *testing.T) {
 	ridge, north, valley := enrol("ridge", wire.Camp), enrol("north", wire.Voter), enrol("valley", wire.Camp)
 	e41 := token("e41", trust.Crew)
 	valley.keys = origin.Distrusting(valley.keys, func(schema.KeyID) bool { return true })
-	if got := connect(north, valley).send(connect(ridge, north).send(ridge.submit(e41, 1, 1), ridge.submit(e41, 1, 2))); len(got) >= 2 {
-		t.Errorf("%d writes are believed without that voter", len(got))
+	var symptom error
+	if got := connect(north, valley).send(connect(ridge, north).send(ridge.submit(e41, 1, 1), ridge.submit(e41, 1, 2))); len(got) < 2 {
+		symptom = errors.New("it rests on the voter's signature")
 	}
+	knownbug.Stands(t, "access-6", symptom)
 }

@@ -782,7 +782,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 ## Known, and not fixed
 
-The open bugs are in [the manual](../../docs/known-issues.md). The [limits of the promises](../../spec/limits.md) can't be avoided, or only at a price that they state. These are left besides.
+The open bugs are in [the manual](../../README.md#known-issues). The [limits of the promises](../../spec/limits.md) can't be avoided, or only at a price that they state. These are left besides.
 
 - **Two runs are still not clean, or not repeated.** [Twenty camps](../separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. [The sixth](../fault-runs.md#the-sixth-run-of-30-minutes) missed P7 and showed moved-1, and in [the fourth](../fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s. We infer that pause-1 caused that, but can't show it.
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

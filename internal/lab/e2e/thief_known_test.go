@@ -9,8 +9,7 @@ import (
 	"emberline/internal/knownbug"
 )
 
-// A laptop may move to another camp; see the rule for thieves in spec/limits.md.
-func TestALaptopBooksInTheHoldOfTheSiteThatItNames(t *testing.T) {
+func TestALaptopGetsNoHoldByNamingItsSite(t *testing.T) {
 	office := foundCluster(t)
 	hold := &client.PutHold{ID: "valley", Site: "valley", Resources: []string{"T-14"}, Start: afternoon, End: afternoon.Add(24 * time.Hour), When: client.Always}
 	office.commits(append(fleet(), client.Write{PutHold: hold})...)
@@ -20,9 +19,11 @@ func TestALaptopBooksInTheHoldOfTheSiteThatItNames(t *testing.T) {
 
 	laptop.await("caught up, or it would answer pending", func(s client.Status) bool { return s.Ready && s.Commit > uint64(len(fleet())) })
 	laptop.commits(bookTender("h7:1"))
-	if r := laptop.final(laptop.user(), "h7:1"); len(r.Slots) != 1 || r.Slots[0].Resource != "T-14" {
-		t.Errorf("it gets %s", describe(r))
+	var symptom error
+	if r := laptop.final(laptop.user(), "h7:1"); len(r.Slots) == 1 && r.Slots[0].Resource == "T-14" {
+		symptom = fmt.Errorf("a laptop that has never been there gets %s", describe(r))
 	}
+	knownbug.Stands(t, "access-2", symptom)
 }
 
 func TestAThiefsAmendSupersedesNothingOnceHeIsRevoked(t *testing.T) {

@@ -18,4 +18,4 @@ with Fleet() as fleet:
     other = book("e41:1", slot("T-14", **{"else": [{"resource": "T-22"}]}))
     code, answer, _ = hq.call("/v1/writes?wait=committed&timeout=30s", other)
     need(code in (200, 409), answer)
-    verdict((code == 200 and answer["outcome"] == "booked") == CONTROL and f"it is answered {code}: {answer}")
+    verdict(code == 200 and answer["outcome"] == "booked" and f"it is answered {code}: {answer}")
