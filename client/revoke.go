@@ -49,6 +49,8 @@ type Key struct {
 	Linked  bool   `json:"linked"`
 	Revoked bool   `json:"revoked"`
 	Removed bool   `json:"removed,omitzero" doc:"It is a voter's that has been removed from the commit group."`
+
+	EnrolledBy time.Time `json:"enrolled_by,omitzero" doc:"At a voter: a time by which the key had been heard of, and so had got its own token."`
 }
 
 // Keys lists replicas by name.

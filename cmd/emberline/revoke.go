@@ -130,7 +130,7 @@ func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 			joined := tokensSoFar(key.Name)
 			if last := known.lastTokenAt(key); !last.IsZero() {
 				joined.IssuedBefore = last.Add(time.Second)
-				fmt.Fprintf(os.Stderr, "This leaves any later tokens of %s, since its camp may have enrolled a replacement. If not, also run `emberline revoke name %[1]s`.\n", key.Name)
+				fmt.Fprintf(os.Stderr, "This leaves any later tokens of %s, since a replacement may have been enrolled. If not, also run `emberline revoke name %[1]s`.\n", key.Name)
 			}
 			joined.Note = key.Name
 			revokes = append(revokes, joined)

@@ -159,16 +159,27 @@ func (t *targets) checkUnmetKey(key string, force bool) error {
 	return checkUnseen("key", key, force)
 }
 
-// lastTokenAt returns when the latest token was issued with which another site's laptop has written in its own name, or zero.
+// lastTokenAt returns a time by which the token was issued that a machine got when it joined, if it may have a replacement that this
+// replica has yet to hear of. Otherwise it returns zero. The latest token with which the machine has written in its own name goes first.
 func (t *targets) lastTokenAt(k client.Key) (last time.Time) {
-	if _, site, isLaptop := strings.Cut(k.Name, "@"); isLaptop && site != t.site {
-		for a := range t.authors {
-			if a.Token != "" && a.Replica == k.Key && a.Name == k.Name && a.Issued.After(last) {
-				last = a.Issued
-			}
+	if _, site, _ := strings.Cut(k.Name, "@"); site == t.site || k.Role == trust.Voter || t.enrolledHere(k) {
+		return last
+	}
+	for a := range t.authors {
+		if a.Token != "" && a.Replica == k.Key && a.Name == k.Name && a.Issued.After(last) {
+			last = a.Issued
 		}
 	}
-	return last
+	return cmp.Or(last, k.EnrolledBy)
+}
+
+// enrolledHere reports whether a key is the last that this machine has given its name.
+func (t *targets) enrolledHere(k client.Key) bool {
+	if t.given == nil {
+		return false
+	}
+	given, _ := t.given(k.Name)
+	return given.String() == k.Key
 }
 
 // holderOf returns the name in the token with an id, if that is known.

@@ -55,6 +55,21 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 	}
 }
 
+func TestAwayFromItsInviterAMachinesLaterTokensAreSpared(t *testing.T) {
+	heard, key := time.Date(2027, 8, 1, 14, 5, 0, 0, time.UTC), trust.KeyID{0xa1}
+	for _, k := range []client.Key{{Name: "t1", Role: trust.Laptop}, {Name: "e41@ridge", Role: trust.Laptop}, {Name: "ridge-server", Role: trust.Camp}} {
+		k.Key, k.EnrolledBy = key.String(), heard
+		known := targets{site: "office", given: func(string) (trust.KeyID, time.Time) { return trust.KeyID{}, time.Time{} }}
+		if last := known.lastTokenAt(k); !last.Equal(heard) {
+			t.Errorf("%s has never written, and its last token is from %v; want %v", k.Name, last, heard)
+		}
+		known.given = func(string) (trust.KeyID, time.Time) { return key, heard }
+		if last := known.lastTokenAt(k); !last.IsZero() {
+			t.Errorf("where %s was enrolled, the tokens after %v are spared", k.Name, last)
+		}
+	}
+}
+
 // A laptop writes for a hold in its own name, with no token, and dates that as late as can be.
 func TestAMachinesOwnWritesShowNoToken(t *testing.T) {
 	const key, unmet, token = "00000000000000a1", "00000000000000a2", "00000000000000b1"

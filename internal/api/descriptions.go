@@ -36,7 +36,7 @@ var descriptions = map[string]string{
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",
 	"GET /v1/revocations":    "What is revoked, the committed first.",
-	"GET /v1/keys":           "This replica and those that it has linked with or enrolled, and without a `key` those that it has only heard of.",
+	"GET /v1/keys":           "This replica and those that it has linked with or enrolled, and at a voter every lone replica. Those that it has only heard of have no `key`.",
 	"POST /v1/sign-in-codes": "A short code for the caller's own token. Behind a proxy, give the page's address as `page`, or the link has the replica's own.",
 	"POST /v1/sign-in":       "`{\"token\"}` for `{\"code\"}`, once, at the replica that made the code. It needs no token. 404 if the code is wrong, used or too old.",
 	"GET /v1/carry":          "A carried file. For dispatchers.",

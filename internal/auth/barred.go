@@ -45,19 +45,19 @@ func (b *Barred) Replica(k Key) bool {
 		return b.Revoked(k)
 	}
 	v := commit.Voter{Name: k.Name, Key: k.ID}
-	return b.finally(k.Credential) && !b.roster.Has(v) && !b.mayBeTheOnlyWay(v)
+	return b.Finally(k.Credential) && !b.roster.Has(v) && !b.mayBeTheOnlyWay(v)
 }
 
 // File reports whether a peer's carried files are to be refused. No commit depends on those, so a voter's
 // are as soon as its revocation is final: the roster here may be from before its removal.
-func (b *Barred) File(k Key) bool { return b.Replica(k) || b.finally(k.Credential) }
+func (b *Barred) File(k Key) bool { return b.Replica(k) || b.Finally(k.Credential) }
 
 // mayBeTheOnlyWay reports whether a revoked voter is one of enough to commit with all others down.
 // The relayed roster may be from before a stolen voter's removal, so it opens the door no wider.
 func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
 	revoked := 0
 	for _, voter := range b.relayed.Voters {
-		if b.finally(schema.Credential{ID: voter.Key}) {
+		if b.Finally(schema.Credential{ID: voter.Key}) {
 			revoked++
 		}
 	}
@@ -66,7 +66,7 @@ func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
 
 // Signatures reports whether a final revocation extends to what a key has signed.
 func (b *Barred) Signatures(key schema.KeyID) bool {
-	return b.finally(schema.Credential{Issuer: key})
+	return b.Finally(schema.Credential{Issuer: key})
 }
 
 // AnySignatures reports whether that is so of any key.
@@ -74,7 +74,8 @@ func (b *Barred) AnySignatures() bool {
 	return slices.ContainsFunc(b.Final(), func(r schema.Revoked) bool { return r.Issued })
 }
 
-func (b *Barred) finally(c schema.Credential) bool {
+// Finally reports whether a final revocation names a replica.
+func (b *Barred) Finally(c schema.Credential) bool {
 	return b.final.Bars(&schema.Author{Via: c}) != schema.CauseNone
 }
 

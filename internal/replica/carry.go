@@ -233,8 +233,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	if c.db.head() < d.Stated {
 		return SyncPoint{}, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
 	}
-	c.census.NoteFile(d.hello, uint32(d.Writes), d.oldest)
-	c.census.NoteServersKey(d.signer)
+	c.census.NoteFile(d.signer, d.hello, uint32(d.Writes), d.oldest)
 	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
 		c.start.refill.caughtUp(false)
 		c.db.mark.SeekWrite(c.db.log.Held, true)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"emberline/internal/auth"
@@ -188,12 +187,12 @@ func (h host) campServers() map[string][]string {
 		}
 	}
 	for e := range h.census.All {
-		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: e.Credential()}) {
+		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Finally(e.Credential()) {
 			sites[e.Site] = append(sites[e.Site], e.Name)
 		}
 	}
 	for site, names := range sites {
-		slices.Sort(names)
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
 		sites[site] = names[:min(len(names), siteServersMax)]
 	}
 	return sites
@@ -211,21 +210,29 @@ func (h host) KnowsLone() bool {
 	return false
 }
 
+// LoneSites counts a name as heard only if each of its machines is.
 func (h host) LoneSites() []commit.Lone {
+	links := make(map[schema.KeyID]*Link, len(h.links.open))
+	for _, l := range h.links.open {
+		if l.Peer.Greeted() {
+			links[l.Key.ID] = l
+		}
+	}
 	sites := make([]commit.Lone, 0, h.census.Len())
 	for e := range h.census.AllLone {
-		sites = append(sites, commit.Lone{Name: e.Name})
-	}
-	for _, l := range h.links.open {
-		i, known := slices.BinarySearchFunc(sites, l.Key.Name, func(s commit.Lone, name string) int { return strings.Compare(s.Name, name) })
-		if !known || !l.Peer.Greeted() || !l.Peer.Lone() {
+		if len(sites) == 0 || sites[len(sites)-1].Name != e.Name {
+			sites = append(sites, commit.Lone{Name: e.Name, Heard: true})
+		}
+		s, l := &sites[len(sites)-1], links[e.Key]
+		if s.Heard = s.Heard && l != nil && l.Session.Answered(); l == nil {
 			continue
 		}
-		s, status := &sites[i], l.Peer.Status()
 		// One that has failed to deliver is not waited for, and so must be given up.
-		s.Heard, s.Ahead = l.Session.Answered(), max(status.Commit, status.Ahead)
-		if l.mayDeliver() {
-			s.Commit, s.Ahead, s.Based = status.Commit, status.Ahead, l.Session.Offered().Commit > h.db.head()
+		if status := l.Peer.Status(); l.mayDeliver() {
+			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
+			s.Based = s.Based || l.Session.Offered().Commit > h.db.head()
+		} else {
+			s.Ahead = max(s.Ahead, status.Commit, status.Ahead)
 		}
 	}
 	return sites

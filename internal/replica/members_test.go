@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"emberline/internal/auth"
-	"emberline/internal/booking"
 	"emberline/internal/replica/notes"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -40,7 +37,6 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 	perKey := map[int]int{}
 	for _, n := range []int{200, 800} {
 		g, saved := newVoterAmong(t), 0
-		g.db.rules.FirstLevel = booking.AgencyLevel
 		for i := range n {
 			before := notesOf(g, notes.Keys)
 			g.step(Enrolled{Key: certified(wire.Member{Name: fmt.Sprint("truck-", 1000+i), Role: wire.Laptop})})
@@ -58,21 +54,6 @@ func TestANewKeyCostsNoMoreSavingAmongMoreKeys(t *testing.T) {
 	}
 	if perKey[800] > perKey[200]*3/2 {
 		t.Errorf("bytes saved for each key, by their number: %v", perKey)
-	}
-}
-
-// Release 0.3.1 reads only the whole lists, and a rollback may follow any crash.
-func TestListsStayWholeWhileARollbackIsPossible(t *testing.T) {
-	g := newVoterAmong(t)
-	g.db.rules.FirstLevel = booking.AgencyLevel - 1
-	for i := range notes.WholeListMax + 10 {
-		g.greeted(wire.Member{Name: fmt.Sprint("server-", i), Site: fmt.Sprint("camp-", i), Role: wire.Camp})
-	}
-	var keys auth.Keys
-	var members []wire.Member
-	g.must(errors.Join(notes.Load(g.Tail, notes.Keys, &keys), notes.Load(g.Tail, notes.Members, &members)))
-	if want := notes.WholeListMax + 11; len(keys) != want || len(members) != want {
-		t.Errorf("release 0.3.1 would find %d keys and %d members of %d", len(keys), len(members), want)
 	}
 }
 

@@ -128,18 +128,20 @@ func standingOf(v commit.Voter, roster commit.Roster, primary string) Standing {
 type KeyStatus struct {
 	auth.Key
 	Linked, Revoked, Removed bool
+	EnrolledBy               time.Time // or zero
 }
 
-// Keys lists by name the keys that this replica has met, and with no key the members that
-// it has only heard of.
+// Keys lists by name the keys that this replica has met, and those of the lone replicas that any voter has met.
+// The members that it has only heard of have no key.
 func (r Reporter) Keys() (keys []KeyStatus) {
 	met, linked := map[string]bool{}, map[trust.KeyID]bool{}
 	for _, l := range r.links.open {
 		linked[l.Key.ID] = true
 	}
-	for _, k := range r.members.keys {
+	unmet := slices.DeleteFunc(slices.Collect(r.census.LoneKeys), func(k auth.Key) bool { return r.members.met[k] })
+	for _, k := range slices.Concat(r.members.keys, unmet) {
 		met[k.Name] = true
-		keys = append(keys, KeyStatus{k, linked[k.ID], r.db.revocations.Barred().Revoked(k), r.members.roster.HasRemoved(k.ID)})
+		keys = append(keys, KeyStatus{k, linked[k.ID], r.db.revocations.Barred().Revoked(k), r.members.roster.HasRemoved(k.ID), r.census.EnrolledBy(k)})
 	}
 	for _, m := range r.members.dir.All() {
 		if !met[m.Name] {
@@ -169,7 +171,7 @@ func (r Reporter) Replicas() (list []FleetEntry) {
 	now, list := r.Wall(), make([]FleetEntry, 0, r.census.Len()+1)
 	add := func(report wire.Report) {
 		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
-		e.Revoked = !e.Lone() && r.db.revocations.Barred().Revoked(auth.Key{Credential: report.Credential()})
+		e.Revoked = !e.Lone() && r.db.revocations.Barred().Finally(report.Credential())
 		e.Gone = e.HasRetired() || e.Revoked || !e.Lone() && r.members.roster.HasRemoved(e.Key)
 		if e.Oldest != 0 {
 			e.Waited = max(now.Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
@@ -191,8 +193,16 @@ func (r Reporter) Replicas() (list []FleetEntry) {
 	return list
 }
 
-// ByName sorts what Replicas has returned, which needs no lock. Of a laptop that has been both in a camp and alone, it keeps the later word.
+// ByName sorts what Replicas has returned, which needs no lock. Of several machines with one name, it keeps the one in use that was heard last.
 func ByName(list []FleetEntry) []FleetEntry {
-	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Ago, b.Ago)) })
+	slices.SortFunc(list, func(a, b FleetEntry) int {
+		switch order := cmp.Compare(a.Name, b.Name); {
+		case order != 0 || a.Gone == b.Gone:
+			return cmp.Or(order, cmp.Compare(a.Ago, b.Ago))
+		case a.Gone:
+			return 1
+		}
+		return -1
+	})
 	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name })
 }

@@ -12,6 +12,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"emberline/internal/bayou"
@@ -65,8 +66,10 @@ type Member struct {
 const MembersMax = 16384
 
 // IsLone reports whether a replica is a site by itself, as on a truck with its own dish. That is a laptop whose site has
-// its name. Only the cluster's authority can give such a name, since a deputy's all end in the deputy's site.
-func IsLone(role Role, name, site string) bool { return role == Laptop && name == site }
+// its name. Only the cluster's authority can give such a name, since a deputy's all end in @ and the deputy's site.
+func IsLone(role Role, name, site string) bool {
+	return role == Laptop && name == site && !strings.Contains(name, "@")
+}
 
 // Lone is IsLone for a member.
 func (m Member) Lone() bool { return IsLone(m.Role, m.Name, m.Site) }

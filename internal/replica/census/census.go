@@ -1,21 +1,22 @@
 // Package census keeps the voters' list of every replica and site, as last heard of. It tells an administrator how the fleet
 // is, and who would stop after an upgrade.
 //
-// Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It reports only changes, and the
-// voter takes a linked laptop to be heard whenever the reporter is. Voters pass their lists to each other. Lone replicas may be
-// thousands, and are listed apart (lone.go). So are the sites (sites.go), and keys that two machines use (clones.go).
+// Each key has one entry (entries.go). Voters don't link to laptops, so each replica with a link to a voter reports on its own site.
+// It reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is. Voters pass their lists to each
+// other. Lone replicas may be thousands, and are saved and passed on a few at a time (lone.go). The sites (sites.go), and keys that two
+// machines use (clones.go), are listed apart.
 //
 //  1. No result rests on the census. It decides only whom a hold waits for, and which sites a force must name.
 //  2. A replica that is new to a voter, or has gone back to an older release, is saved at once. The voters have all just been
 //     restarted when an upgrade is checked, and a dark camp can't report again.
 //  3. A reporter may be stolen. It adds only so many names, and only of its own site. Only a camp's server can name their keys.
 //  4. The time that a step takes doesn't grow with the number of lone replicas.
+//  5. Only a final revocation counts, since a tentative one may yet be rejected.
 package census
 
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +25,6 @@ import (
 	"emberline/internal/replica/link"
 	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
-	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -32,27 +32,25 @@ import (
 // A Census is a list of replicas, as last heard of. Except at a voter it has only those that the replica reports on.
 type Census struct {
 	*local.Env
-	links Links
-	sites contacts
-	lone  *loneCensus // empty except at a voter
+	links       Links
+	revocations *auth.Watch
+	sites       contacts
 
-	entries map[string]censusEntry // by name
-	shares  map[string]int         // how many of them each peer has added
-	news    uint64                 // counts the changes in who runs what, and who is linked here
-	moves   uint64                 // counts the changes in commits and tentative writes
-	takenAt time.Duration
+	names  map[string]*namesakes
+	sited  map[string]*namesakes // those with an entry that is part of a site; except at a voter, all
+	trucks []*namesakes          // those with a Truck, by name
 
-	saved     map[string]release.Level // by name, as the note has them
-	misleads  bool                     // the note lacks a replica, or has it at too high a level
+	shares     map[string]int // how many of the sited entries each peer has added
+	sitedCount int            // and all together
+	news       uint64         // counts their changes in who runs what, and who is linked here
+	moves      uint64         // counts their changes in commits and tentative writes
+	takenAt    time.Duration
+
+	misleads  bool // the note lacks one of them, or has it at too high a level
 	savedNews uint64
 	savedAt   time.Duration
-}
 
-type censusEntry struct {
-	wire.Report
-	Heard time.Time // by the wall clock, which survives a restart
-	By    string    // the peer that first reported it
-	Via   string    // and the one that did so last
+	rounds rounds
 }
 
 // A Link is what a link was last sent, and what it has brought.
@@ -84,39 +82,27 @@ type Links struct {
 
 // Load returns the census as it was saved. The replica has met the given keys.
 func Load(e *local.Env, ls Links, met auth.Keys, revocations *auth.Watch) (*Census, error) {
-	lone, err := loadLoneCensus(e, ls, revocations)
-	if err != nil {
-		return nil, err
+	c := &Census{Env: e, links: ls, revocations: revocations, names: map[string]*namesakes{}, sited: map[string]*namesakes{}, shares: map[string]int{}}
+	var sited map[string]savedName
+	err := errors.Join(c.loadTrucks(), notes.Load(e.Tail, notes.Census, &sited), c.sites.load(e))
+	for _, saved := range sited {
+		c.restore(saved)
 	}
-	c := &Census{Env: e, links: ls, lone: lone, entries: map[string]censusEntry{}, shares: map[string]int{}}
-	err = notes.Load(e.Tail, notes.Census, &c.entries)
-	for _, key := range slices.Backward(met) { // release 0.3.0 saved none
-		c.NoteServersKey(key)
+	for _, key := range slices.Backward(met) { // release 0.3.0 saved none, and no revocation would match a server without one
+		if e := c.find(wire.Report{Name: key.Name}); e != nil && e.Role == wire.Camp && key.Role == wire.Camp && e.Key == noKey {
+			e.Key, e.Issuer = key.ID, key.Issuer
+		}
 	}
-	c.noteSaved()
-	return c, errors.Join(err, c.sites.load(e))
-}
-
-// NoteServersKey gives a server's entry the key that it lacks, without which no revocation would match it.
-func (c *Census) NoteServersKey(key auth.Key) {
-	if e := c.entries[key.Name]; e.Role == wire.Camp && key.Role == wire.Camp && e.Key == (schema.KeyID{}) {
-		e.Key, e.Issuer = key.ID, key.Issuer
-		c.entries[key.Name] = e
-		c.news++
-	}
+	return c, err
 }
 
 func (c *Census) save() {
-	notes.Save(c.Tail, notes.Census, c.entries)
-	c.savedAt = c.Now()
-	c.noteSaved()
-}
-
-func (c *Census) noteSaved() {
-	c.saved, c.savedNews, c.misleads = map[string]release.Level{}, c.news, false
-	for name, e := range c.entries {
-		c.saved[name] = e.Level
+	sited := map[string]savedName{}
+	for name, n := range c.sited {
+		sited[name] = c.toSave(n)
 	}
+	notes.Save(c.Tail, notes.Census, sited)
+	c.savedAt, c.savedNews, c.misleads = c.Now(), c.news, false
 }
 
 // Saved reports whether the tail's note has all News.
@@ -131,8 +117,8 @@ func (c *Census) SaveIfUrgent() bool {
 	if urgent {
 		c.save()
 	}
-	if urgent || c.lone.urgent {
-		c.lone.urgent = false
+	if urgent || c.rounds.urgent {
+		c.rounds.urgent = false
 		c.Disk.Tail.Sync()
 	}
 	return urgent
@@ -143,25 +129,20 @@ func (c *Census) Greet(l *Link) {
 	switch {
 	case !c.IsVoter():
 	case l.Peer.Lone():
-		c.lone.look(l)
-	case c.overlooks(l.Peer.Name, l.Build.Level):
-		c.look()
+		c.lookAtTruck(l)
+	case l.Peer.Greeted() && !l.Aside:
+		c.note(l.Key.Name, l.report(c.Now()), ownWord)
 	}
 	if c.IsVoter() && l.ToVoter() && !l.Aside {
-		c.lone.welcome(l)
+		c.welcome(l)
 	}
-}
-
-func (c *Census) overlooks(name string, level release.Level) bool {
-	saved, known := c.saved[name]
-	return !known || level < saved
 }
 
 // Tick does what is periodic. The parent is the peer that leads toward the primary, if any.
 func (c *Census) Tick(parent *topology.Peer) {
 	if c.IsVoter() {
 		c.sites.tick(c.Env, c.links)
-		c.lone.tick()
+		c.tickTrucks()
 	}
 	if c.Now()-c.takenAt >= local.ReportEvery {
 		c.Take(parent)
@@ -197,7 +178,7 @@ func (c *Census) tell(l *Link, now time.Duration) {
 	if !c.IsVoter() {
 		for i := range reports {
 			if abridge(&reports[i], c.Self.Site); !all {
-				reports[i].Key, reports[i].Issuer = schema.KeyID{}, schema.KeyID{}
+				reports[i].Key, reports[i].Issuer = noKey, noKey
 			}
 		}
 	}
@@ -218,24 +199,22 @@ func abridge(r *wire.Report, site string) {
 
 // look notes the peers at the other end of the links, and those whom they have links to.
 func (c *Census) look() {
-	linked := map[string]bool{}
+	linked := map[*entry]bool{}
 	for l := range c.links.Open.All {
 		p := l.Peer
 		if !p.Greeted() || c.IsVoter() && p.Lone() || !c.IsVoter() && (p.Far() || l.ToVoter()) && !c.relays(l) {
 			continue
 		}
 		own := l.report(c.Now())
-		linked[p.Name] = true
-		c.Note(p.Name, own)
+		linked[c.note(p.Name, own, ownWord)] = true
 		for _, r := range l.linked {
-			r.Ago, linked[r.Name] = own.Ago, true
-			c.Note(l.Key.Name, r)
+			r.Ago = own.Ago
+			linked[c.note(l.Key.Name, r, hearsay)] = true
 		}
 	}
-	for name, e := range c.entries {
-		if e.Linked && !linked[name] {
+	for e := range c.allSited {
+		if e.Linked && !linked[e] {
 			e.Linked = false
-			c.entries[name] = e
 			c.news++
 		}
 	}
@@ -260,162 +239,92 @@ func (c *Census) relays(l *Link) bool {
 	return c.Self.Role == wire.Camp && !l.ToVoter() && l.Peer.Far() && l.Peer.Status().Relayed
 }
 
-// Hear takes a peer's reports. Only a voter's may be about voters. A server's may be about a camp that it relays, but adds
-// nobody there and raises no level, or a stolen one could hide who would stop after an upgrade.
+// Hear takes a peer's reports.
 func (c *Census) Hear(from *Link, reports wire.Census) {
 	if !c.IsVoter() && !c.relays(from) {
 		return
 	}
-	if !from.ToVoter() {
-		for i := range reports {
-			r := &reports[i]
-			r.Site, r.Release = cmp.Or(r.Site, from.Peer.Site), cmp.Or(r.Release, from.Build.Name)
-			if from.Key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
-				r.Key, r.Issuer = schema.KeyID{}, schema.KeyID{}
-			}
-			if from.Key.Role != wire.Camp || r.Site != from.Peer.Site { // or he could keep it from waiting for one
-				r.Retired = schema.KeyID{}
-			}
-			if old, _ := c.last(*r); r.Site != from.Peer.Site && old.Level < r.Level {
-				r.Release, r.Level = old.Release, old.Level
-			}
+	if from.ToVoter() {
+		for _, r := range reports {
+			c.note(from.Key.Name, r, votersWord)
 		}
-		reports = slices.DeleteFunc(reports[:min(len(reports), ShareMax)], func(r wire.Report) bool {
-			old, known := c.last(r)
-			relayed := from.Key.Role == wire.Camp && known && old.Site == r.Site
-			if r.Lone() && c.IsVoter() {
-				return !relayed || r.Key != old.Key && r.Key != schema.KeyID{} // a false key that is revoked would take it off the list
-			}
-			moved := old.Role == wire.Camp && old.Key != (schema.KeyID{}) && old.Site != r.Site && from.Key.Role != wire.Camp // a laptop can claim any site
-			return r.Site != from.Peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
-		})
+		return
 	}
-	was := from.linked
+	was, taken := map[*entry]bool{}, map[*entry]bool{}
+	for _, r := range from.linked {
+		was[c.find(r)] = true
+	}
 	from.linked = nil
 	for _, r := range reports {
-		if r.Linked && !from.ToVoter() {
-			from.linked = append(from.linked, r)
-		} else if e := c.entries[r.Name]; e.Via == from.Key.Name && slices.ContainsFunc(was, func(w wire.Report) bool { return w.Name == r.Name }) {
-			e.Heard = time.Time{} // it was taken to be heard until now, but has gone
-			c.entries[r.Name] = e
+		if !c.vet(from, &r) {
+			continue
 		}
-		c.Note(from.Key.Name, r)
+		word := hearsay
+		if e := c.find(r); e != nil && was[e] && !r.Linked && e.Via == from.Key.Name {
+			word = farewell
+		}
+		if e := c.note(from.Key.Name, r, word); e != nil && r.Linked && !taken[e] {
+			from.linked, taken[e] = append(from.linked, r), true
+		}
 	}
 }
 
-// last returns the entry that a report would replace.
-func (c *Census) last(r wire.Report) (e censusEntry, known bool) {
-	if lone := c.lone.named(r.Name); lone != nil && r.Lone() {
-		return lone.censusEntry, true
+// vet completes the report of a peer that is no voter, takes out what it can't vouch for, and reports whether anything is left. Only a voter's
+// may be about voters. A server's may be about a site that it relays, but adds nobody there and raises no level, or a stolen one could hide
+// who would stop after an upgrade.
+func (c *Census) vet(from *Link, r *wire.Report) bool {
+	server := from.Key.Role == wire.Camp
+	r.Site, r.Release = cmp.Or(r.Site, from.Peer.Site), cmp.Or(r.Release, from.Build.Name)
+	if !server { // or a thief could have a hold wait for laptops that he has made up
+		r.Key, r.Issuer = noKey, noKey
 	}
-	e, known = c.entries[r.Name]
-	return e, known
+	if !server || r.Site != from.Peer.Site { // or he could keep it from waiting for one
+		r.Retired = noKey
+	}
+	old, last := c.find(*r), c.find(wire.Report{Name: r.Name})
+	switch {
+	case r.Role == wire.Voter, last != nil && (last.Role == wire.Voter || last.Truck && !server):
+		return false
+	case r.Site == from.Peer.Site: // but a laptop can claim any site, and must not move a server there
+		return server || old == nil || old.Role != wire.Camp || old.Key == noKey || old.Site == r.Site
+	case !server || old == nil || old.Site != r.Site:
+		return false
+	case old.Level < r.Level:
+		r.Release, r.Level = old.Release, old.Level
+	}
+	return true
 }
 
 // NoteFile notes how the writer of a carried file was when it wrote that, unless later news has come. A file of release 0.3.0
 // has no date, and counts as no newer than this replica's start.
-func (c *Census) NoteFile(h wire.Hello, waiting uint32, oldest int64) {
+func (c *Census) NoteFile(signer auth.Key, h wire.Hello, waiting uint32, oldest int64) {
 	ago := c.Now()
 	if h.Written != 0 {
 		ago = c.Wall().Sub(time.UnixMilli(h.Written))
 	}
-	if old, known := c.entries[h.Self.Name]; !known || c.Wall().Sub(old.Heard) > ago {
-		c.Note(h.Self.Name, wire.Report{
-			Name: h.Self.Name, Site: h.Self.Site, Role: h.Self.Role, Release: h.Build.Name, Level: h.Build.Level,
-			Commit: h.Commit, Tentative: waiting, Oldest: oldest, Ago: ago,
-		})
-	}
+	c.note(h.Self.Name, wire.Report{
+		Name: h.Self.Name, Site: h.Self.Site, Role: h.Self.Role, Release: h.Build.Name, Level: h.Build.Level,
+		Commit: h.Commit, Tentative: waiting, Oldest: oldest, Ago: ago, Key: signer.ID, Issuer: signer.Issuer,
+	}, filesWord)
 }
 
-// censusSlack keeps a report that has gone round the voters from passing for a later one.
-const censusSlack = time.Second
-
-// Note takes a report on the word of a named replica, which the caller has checked.
-func (c *Census) Note(by string, r wire.Report) {
-	if r.Lone() && c.IsVoter() {
-		c.lone.note(r, false)
-		return
-	}
-	r.Linked = r.Linked && !c.IsVoter() // voters tell each other everything anyway
-	old, known := c.entries[r.Name]
-	if r.Key == (schema.KeyID{}) {
-		r.Key, r.Issuer = old.Key, old.Issuer
-	} else if known && old.Key == (schema.KeyID{}) { // even an older report may have that
-		old.Key, old.Issuer = r.Key, r.Issuer
-		c.entries[r.Name] = old
-		c.news++
-	}
-	if known && r.Retired == old.Key && r.Retired != old.Retired { // and that
-		old.Retired = r.Retired
-		c.entries[r.Name] = old
-		c.news++
-	}
-	r.Retired = cmp.Or(old.Retired, r.Retired)
-	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by, by}
-	switch {
-	case r.Name == c.Self.Name, len(r.Name)+len(r.Site)+len(r.Release) > censusTextMax:
-		return
-	case known && by != r.Name && latest.Heard.Sub(old.Heard) < censusSlack && !old.Heard.After(c.Wall()):
-		return
-	case known:
-		latest.By = old.By
-	case len(c.entries) >= censusMax, c.shares[by] >= ShareMax && c.entries[by].Role != wire.Voter:
-		return
-	default:
-		c.shares[by]++
-	}
-	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level || old.Linked != r.Linked || old.Key != r.Key {
-		c.news++
-	}
-	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest || old.Troubles != r.Troubles {
-		c.moves++
-	}
-	c.entries[r.Name], c.misleads = latest, c.misleads || c.overlooks(r.Name, r.Level)
-}
+// Note takes a report on the word of a camp's server, which the caller has checked.
+func (c *Census) Note(by string, r wire.Report) { c.note(by, r, hearsay) }
 
 // prune drops the longest silent from a full list, and counts the shares.
 func (c *Census) prune() {
-	if len(c.entries) >= censusMax {
+	if c.sitedCount >= censusMax {
 		reports := c.Reports()
 		slices.SortStableFunc(reports, func(a, b wire.Report) int { return cmp.Compare(b.Ago, a.Ago) })
 		for _, r := range reports[:ShareMax] {
-			delete(c.entries, r.Name)
+			gone := c.find(r)
+			c.drop(c.names[r.Name], func(e *entry) bool { return e == gone && !e.Truck })
 		}
 	}
 	clear(c.shares)
-	for _, e := range c.entries {
+	c.sitedCount = 0
+	for e := range c.allSited {
 		c.shares[e.By]++
+		c.sitedCount++
 	}
 }
-
-// Reports returns All by name.
-func (c *Census) Reports() (reports wire.Census) {
-	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
-		reports = append(reports, c.entries[name].asOf(c.Wall()))
-	}
-	return reports
-}
-
-func (e censusEntry) asOf(now time.Time) wire.Report {
-	e.Ago = max(now.Sub(e.Heard), 0)
-	return e.Report
-}
-
-// All yields the replicas that are not lone, in no order.
-func (c *Census) All(yield func(wire.Report) bool) {
-	now := c.Wall()
-	for _, e := range c.entries {
-		if !yield(e.asOf(now)) {
-			return
-		}
-	}
-}
-
-// Of returns one of those. Its Ago is not brought up to date.
-func (c *Census) Of(name string) (r wire.Report, known bool) {
-	e, known := c.entries[name]
-	return e.Report, known
-}
-
-// Len counts the replicas, lone ones too.
-func (c *Census) Len() int { return len(c.entries) + len(c.lone.entries) }

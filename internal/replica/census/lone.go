@@ -4,35 +4,25 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"emberline/internal/auth"
 	"emberline/internal/replica/local"
 	"emberline/internal/replica/notes"
-	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
-// A loneCensus is the part of a voter's census that has the lone replicas. There may be thousands, so no step takes them all.
-// Each has a note of its own, and each tick looks at a few links and a few entries, and tells the other voters of those.
+// A voter may know thousands of lone replicas, so no step takes them all. Each name has a note of its own, and each tick
+// looks at a few links and a few names, and tells the other voters of those.
 //
 // Only a lone replica's own word, or a voter's, adds it. It then stays until it is revoked, since a force must name it.
-type loneCensus struct {
-	*local.Env
-	links       Links
-	revocations *auth.Watch
 
-	entries []*loneEntry // by name
-	urgent  bool         // a note must reach the disk, or a restart would overlook a replica or its release
-	untold  wire.Census
-	toldAt  time.Duration
-	tickAt  time.Duration
-}
-
-type loneEntry struct {
-	censusEntry
-	unsaved bool
+// rounds is how far that work has come.
+type rounds struct {
+	urgent bool // a note must reach the disk, or a restart would overlook a replica or its release
+	untold wire.Census
+	toldAt time.Duration
+	tickAt time.Duration
 }
 
 const (
@@ -43,128 +33,97 @@ const (
 	LoneSilentAfter = 20 * time.Second
 )
 
-func loadLoneCensus(e *local.Env, ls Links, revocations *auth.Watch) (*loneCensus, error) {
-	c := &loneCensus{Env: e, links: ls, revocations: revocations}
-	for _, note := range e.Tail.NotesFrom(notes.Lone) {
-		entry := new(loneEntry)
-		if err := notes.Load(e.Tail, note, &entry.censusEntry); err != nil {
-			return nil, err
+func (c *Census) loadTrucks() error {
+	for _, note := range c.Tail.NotesFrom(notes.Lone) {
+		var saved savedName
+		if err := notes.Load(c.Tail, note, &saved); err != nil {
+			return err
 		}
-		c.entries = append(c.entries, entry)
-	}
-	return c, nil
-}
-
-func (c *loneCensus) search(name string) (int, bool) {
-	return slices.BinarySearchFunc(c.entries, name, func(e *loneEntry, name string) int { return strings.Compare(e.Name, name) })
-}
-
-func (c *loneCensus) named(name string) *loneEntry {
-	if i, known := c.search(name); known {
-		return c.entries[i]
+		if c.restore(saved); !c.IsLone(saved.Name) { // release 0.4.0 could take a camp's laptop for one
+			c.Tail.DropNote(note)
+		}
 	}
 	return nil
 }
 
-func (c *loneCensus) isRevoked(r wire.Report) bool {
-	return c.revocations.Barred().Revoked(auth.Key{Credential: r.Credential()})
-}
-
-// live yields those that are not revoked.
-func (c *loneCensus) live(yield func(*loneEntry) bool) {
-	for _, e := range c.entries {
-		if !c.isRevoked(e.Report) && !yield(e) {
-			return
+// truckChanged saves at once the news that a restart must not forget, and passes on whatever no other voter has said.
+func (c *Census) truckChanged(n *namesakes, e *entry, news bool, from source) {
+	if n.unsaved = true; news {
+		c.saveTruck(n)
+		c.rounds.urgent = true
+	}
+	if from != votersWord {
+		if c.rounds.untold = append(c.rounds.untold, e.asOf(c.Wall())); news {
+			c.rounds.toldAt = -local.ReportEvery
 		}
 	}
 }
 
-// note keeps a report unless a later one is here, and reports whether a restart must not forget it.
-func (c *loneCensus) note(r wire.Report, firstHand bool) (news bool) {
-	i, known := c.search(r.Name)
-	if c.isRevoked(r) || !known && len(c.entries) >= wire.MembersMax {
-		return false
-	} else if !known {
-		c.entries = slices.Insert(c.entries, i, new(loneEntry))
+func (c *Census) saveTruck(n *namesakes) {
+	if n.unsaved = false; c.IsLone(n.name) {
+		notes.Save(c.Tail, notes.Lone+n.name, c.toSave(n))
+	} else {
+		c.Tail.DropNote(notes.Lone + n.name)
 	}
-	e, heard := c.entries[i], c.Wall().Add(-max(r.Ago, 0))
-	if known && !firstHand && heard.Sub(e.Heard) < censusSlack && !e.Heard.After(c.Wall()) {
-		return false
-	}
-	if r.Key == (schema.KeyID{}) {
-		r.Key, r.Issuer = e.Key, e.Issuer
-	}
-	r.Retired, r.Linked = cmp.Or(r.Retired, e.Retired), false
-	news = !known || r.Level != e.Level || r.Key != e.Key || r.Retired != e.Retired || r.Troubles != e.Troubles
-	if *e = (loneEntry{censusEntry{Report: r, Heard: heard}, true}); news {
-		c.save(e)
-		c.urgent = true
-	}
-	return news
 }
 
-func (c *loneCensus) save(e *loneEntry) {
-	notes.Save(c.Tail, notes.Lone+e.Name, e.censusEntry)
-	e.unsaved = false
+// lookAtTruck notes the peer of a link, if that is a lone replica.
+func (c *Census) lookAtTruck(l *Link) {
+	if l.Peer.Greeted() && l.Peer.Lone() {
+		c.note(l.Key.Name, l.report(c.Now()), ownWord)
+	}
 }
 
-// look notes the peer of a link, if that is a lone replica.
-func (c *loneCensus) look(l *Link) {
-	if !l.Peer.Greeted() || !l.Peer.Lone() {
-		return
+// appendTrucks includes those that have been replaced, so that any office can revoke them.
+func (c *Census) appendTrucks(reports wire.Census, n *namesakes) wire.Census {
+	for _, e := range n.entries {
+		if e.Truck && !c.isRevoked(e.Report) {
+			reports = append(reports, e.asOf(c.Wall()))
+		}
 	}
-	r := l.report(c.Now())
-	if c.note(r, true) {
-		c.toldAt = -local.ReportEvery
-	}
-	r.Linked = false
-	c.untold = append(c.untold, r)
+	return reports
 }
 
 // welcome tells another voter of all, since it may be new or restored.
-func (c *loneCensus) welcome(l *Link) {
+func (c *Census) welcome(l *Link) {
 	var all wire.Census
-	for e := range c.live {
-		all = append(all, e.asOf(c.Wall()))
+	for _, n := range c.trucks {
+		all = c.appendTrucks(all, n)
 	}
 	for part := range slices.Chunk(all, loneToldMax) {
 		l.Session.Send(part)
 	}
 }
 
-func (c *loneCensus) tick() {
-	from, now := c.tickAt, c.Now()
-	c.tickAt = now
+func (c *Census) tickTrucks() {
+	r := &c.rounds
+	from, now := r.tickAt, c.Now()
+	r.tickAt = now
 	for i := range turnsIn(from, now, loneLinksRound, c.links.Open.Len()) {
-		c.look(c.links.Open.At(i))
+		c.lookAtTruck(c.links.Open.At(i))
 	}
-	var revoked []*loneEntry
-	for i := range turnsIn(from, now, censusEveryFar, len(c.entries)) {
-		e := c.entries[i]
-		if c.isRevoked(e.Report) {
-			revoked = append(revoked, e)
-			continue
+	var inTurn []*namesakes
+	for i := range turnsIn(from, now, censusEveryFar, len(c.trucks)) {
+		inTurn = append(inTurn, c.trucks[i])
+	}
+	for _, n := range inTurn {
+		count := len(n.entries)
+		c.drop(n, func(e *entry) bool { return e.Truck && c.isRevoked(e.Report) })
+		if r.untold = c.appendTrucks(r.untold, n); n.unsaved || len(n.entries) < count {
+			c.saveTruck(n)
 		}
-		if c.untold = append(c.untold, e.asOf(c.Wall())); e.unsaved {
-			c.save(e)
-		}
 	}
-	for _, e := range revoked {
-		i, _ := c.search(e.Name)
-		c.entries = slices.Delete(c.entries, i, i+1)
-		c.Tail.DropNote(notes.Lone + e.Name)
-	}
-	if len(c.untold) < loneToldMax/2 && now-c.toldAt < local.ReportEvery {
+	if len(r.untold) < loneToldMax/2 && now-r.toldAt < local.ReportEvery {
 		return
 	}
-	for part := range slices.Chunk(c.untold, loneToldMax) {
+	for part := range slices.Chunk(r.untold, loneToldMax) {
 		for l := range c.links.Voters.All {
 			if l.Session.Answered() {
 				l.Session.Send(part)
 			}
 		}
 	}
-	c.untold, c.toldAt = nil, now
+	r.untold, r.toldAt = nil, now
 }
 
 // turnsIn yields those of n indexes whose turn falls between two times, if each has one in every round.
@@ -187,13 +146,12 @@ const firstSilentMax = 5
 
 // LoneSummary sums them up.
 func (c *Census) LoneSummary() (s LoneSummary) {
-	silentSince := c.Wall().Add(-LoneSilentAfter)
-	for e := range c.lone.live {
-		if e.HasRetired() {
+	for e := range c.AllLone {
+		if e.HasRetired() && e.Tentative == 0 { // it may have been started again
 			continue
 		}
 		s.Count, s.Waiting = s.Count+1, s.Waiting+int(e.Tentative)
-		if e.Heard.Before(silentSince) {
+		if e.Ago > LoneSilentAfter {
 			if s.Silent++; len(s.FirstSilent) < firstSilentMax {
 				s.FirstSilent = append(s.FirstSilent, e.Name)
 			}
@@ -202,23 +160,52 @@ func (c *Census) LoneSummary() (s LoneSummary) {
 	return s
 }
 
-// AllLone yields by name the lone replicas that are not revoked.
+// AllLone yields by name the lone replicas that are neither revoked nor replaced. A name comes twice if its old machine has run
+// again. One that visits a camp has that for its site, and is among All too.
 func (c *Census) AllLone(yield func(wire.Report) bool) {
 	now := c.Wall()
-	for e := range c.lone.live {
-		if !yield(e.asOf(now)) {
-			return
+	for _, n := range c.trucks {
+		for _, e := range n.entries {
+			if e.Truck && c.isListed(n, e) && !yield(e.asOf(now)) {
+				return
+			}
 		}
 	}
 }
 
-// Lone returns the lone replica of a name, which is also its site's.
+// Lone returns the one of a name that was heard last.
 func (c *Census) Lone(name string) (r wire.Report, known bool) {
-	if e := c.lone.named(name); e != nil {
-		return e.asOf(c.Wall()), true
+	if reports := c.LoneNamed(name); len(reports) > 0 {
+		return slices.MinFunc(reports, func(a, b wire.Report) int { return cmp.Compare(a.Ago, b.Ago) }), true
 	}
 	return r, false
 }
 
-// IsLone reports whether there is one.
-func (c *Census) IsLone(name string) bool { return c.lone.named(name) != nil }
+// LoneNamed returns all those of one name.
+func (c *Census) LoneNamed(name string) (reports wire.Census) {
+	if n := c.names[name]; n != nil {
+		for _, e := range n.entries {
+			if e.Truck && c.isListed(n, e) {
+				reports = append(reports, e.asOf(c.Wall()))
+			}
+		}
+	}
+	return reports
+}
+
+// IsLone reports whether a name is a lone replica's.
+func (c *Census) IsLone(name string) bool {
+	n := c.names[name]
+	return n != nil && slices.ContainsFunc(n.entries, isTruck)
+}
+
+// LoneKeys yields the keys of all lone replicas, each of which some voter has seen proved.
+func (c *Census) LoneKeys(yield func(auth.Key) bool) {
+	for _, n := range c.trucks {
+		for _, e := range n.entries {
+			if e.Truck && e.Key != noKey && !yield(auth.Key{Name: e.Name, Role: e.Role, Credential: e.Credential()}) {
+				return
+			}
+		}
+	}
+}

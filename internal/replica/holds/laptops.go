@@ -21,14 +21,18 @@ func (s *Manager) liveLaptops() (laptops wire.Census) {
 			laptops = append(laptops, m)
 		}
 	}
-	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(laptops, func(a, b wire.Report) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Key[:], b.Key[:]))
+	})
 	return laptops
 }
 
 func (s *Manager) laptopsOf(site string) wire.Census {
 	laptops := s.liveLaptops()
-	if m, known := s.Census.Lone(site); known && s.isLiveLaptop(m) {
-		laptops = append(laptops, m)
+	for _, m := range s.Census.LoneNamed(site) {
+		if s.isLiveLaptop(m) {
+			laptops = append(laptops, m)
+		}
 	}
 	return slices.DeleteFunc(laptops, func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
 }

@@ -9,8 +9,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"emberline/internal/booking"
-	"emberline/internal/release"
 	"emberline/internal/store"
 )
 
@@ -26,7 +24,7 @@ const (
 	Carried  = "carried" // by site, the commit that the last file from there stated
 	Touch    = "touch"   // when the primary was last in reach
 	Census   = "census"  // at a voter
-	Lone     = "lone/"   // and a name; at a voter, see loneCensus
+	Lone     = "lone/"   // and a name; at a voter, see package census
 	Sites    = "sites"   // at a voter; see contacts
 	Clock    = "clock"   // this and the next three are package clock's
 	Moment   = "moment"
@@ -66,12 +64,11 @@ func Save(tail *store.Tail, name string, value any) {
 }
 
 // A List is a list that may be too long to save for each new item. Those go into small notes beside it,
-// until they are a quarter of the list. Release 0.3.1 reads only the list, so that stays whole while a rollback is possible.
+// until they are a quarter of the list.
 type List[T any] struct {
 	tail  *store.Tail
 	name  string
-	level func() release.Level // in force
-	added int                  // small notes
+	added int // small notes
 }
 
 // A list of up to WholeListMax items is always saved whole.
@@ -80,8 +77,8 @@ const WholeListMax = 128
 func (n *List[T]) addition(i int) string { return fmt.Sprint(n.name, "+", i) }
 
 // Load returns the list as it was last saved whole, and what has been added.
-func (n *List[T]) Load(tail *store.Tail, name string, level func() release.Level) (whole, added []T, err error) {
-	n.tail, n.name, n.level = tail, name, level
+func (n *List[T]) Load(tail *store.Tail, name string) (whole, added []T, err error) {
+	n.tail, n.name = tail, name
 	for err = Load(tail, name, &whole); err == nil && tail.Note(n.addition(n.added)) != nil; n.added++ {
 		var items []T
 		err = Load(tail, n.addition(n.added), &items)
@@ -92,7 +89,7 @@ func (n *List[T]) Load(tail *store.Tail, name string, level func() release.Level
 
 // Add saves some items that have just entered a list of some length.
 func (n *List[T]) Add(length int, whole func() []T, items ...T) {
-	if length <= WholeListMax || n.added >= length/4 || n.level() < booking.AgencyLevel {
+	if length <= WholeListMax || n.added >= length/4 {
 		n.Save(whole())
 		return
 	}
