@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/commit"
+	"emberline/internal/disk"
 	"emberline/internal/store"
 )
 
@@ -25,6 +26,8 @@ func remedyFor(cause error) remedy {
 		return (*Node).reloadState
 	case errors.Is(cause, errNewSeason):
 		return (*Node).beginSeason
+	case errors.Is(cause, store.ErrReopen), disk.IsNoRoom(cause):
+		return (*Node).reopen
 	}
 	return nil
 }
@@ -58,6 +61,11 @@ func (n *Node) beginSeason(next *Config, _ error) error {
 
 func (n *Node) reloadState(_ *Config, cause error) error {
 	n.cfg.Log.Error("reading the state from disk again; nothing is lost, but check the disk", "err", cause)
+	return nil
+}
+
+func (n *Node) reopen(_ *Config, cause error) error {
+	n.cfg.Log.Warn("starting again, after the disk was full", "err", cause)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"runtime"
 	"strings"
 
@@ -57,7 +58,7 @@ type guardedFS struct {
 }
 
 func (g guardedFS) whenRoom(open func() (vfs.File, error)) (file vfs.File, err error) {
-	err = g.guard.room.Load().await(func() error {
+	err = g.guard.change(func() error {
 		file, err = open()
 		return err
 	})
@@ -79,7 +80,20 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 // new one, so a power cut could leave neither, and then there is no store.
 func (g guardedFS) Remove(name string) error {
 	g.syncDirIfMarker(name)
-	return g.FS.Remove(name)
+	return g.guard.change(func() error { return g.FS.Remove(name) })
+}
+
+func (g guardedFS) Rename(from, to string) error {
+	return g.guard.change(func() error { return g.FS.Rename(from, to) })
+}
+
+// Link hides a refusal's kind. Pebble copies a file that it can't link, but not after the EPERM of a disk that has no hard links.
+func (g guardedFS) Link(from, to string) error {
+	err := g.guard.change(func() error { return g.FS.Link(from, to) })
+	if errors.Is(err, fs.ErrPermission) {
+		return errors.ErrUnsupported
+	}
+	return err
 }
 
 func (g guardedFS) syncDirIfMarker(name string) {
@@ -112,7 +126,7 @@ type guardedFile struct {
 }
 
 func (f guardedFile) Write(p []byte) (written int, err error) {
-	err = f.guard.room.Load().await(func() error {
+	err = f.guard.change(func() error {
 		n, err := f.File.Write(p[written:])
 		written += max(n, 0)
 		return err

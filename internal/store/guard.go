@@ -19,13 +19,15 @@ import (
 // return, or retries for ever; often on a goroutine of its own and with its locks held.
 // If Fatalf did return, a batch that is not on disk would be reported as committed. So
 // the guard halts the store: it blocks that goroutine for good, and every call into Pebble
-// runs on a goroutine that its caller can walk away from. A halted store keeps its files
-// open until the process exits, which it should do soon.
+// runs on a goroutine that its caller can walk away from. A halted store changes no file
+// again, just as after a crash, so its folder may be opened anew. It keeps its files open until the process exits.
 type guard struct {
 	mu      sync.Mutex
 	err     error // the first failure; no call starts after it
 	haltErr error
 	halted  chan struct{} // closed once haltErr is set
+
+	changing sync.RWMutex // read-locked by each change to a file, and locked for good by a halt
 
 	room atomic.Pointer[room] // nil until the store is open, and unless it is a Folder's
 }
@@ -47,6 +49,7 @@ func (g *guard) halt(cause error) {
 	defer g.mu.Unlock()
 	if g.haltErr == nil {
 		g.haltErr = err
+		g.changing.Lock()
 		close(g.halted)
 	}
 }
@@ -55,6 +58,15 @@ func (g *guard) halt(cause error) {
 func (g *guard) haltHere(cause error) {
 	g.halt(cause)
 	select {}
+}
+
+// change makes a change to a file, when there is room for it. In a store that has halted it never returns.
+func (g *guard) change(operation func() error) error {
+	return g.room.Load().await(func() error {
+		g.changing.RLock()
+		defer g.changing.RUnlock()
+		return operation()
+	})
 }
 
 // haltOn returns only if err is nil.

@@ -24,6 +24,7 @@ type room struct {
 
 	dir     string
 	reserve atomic.Uint64
+	lost    atomic.Pointer[func(error)] // is told of a spill file that can't be read
 }
 
 const tryForRoomEvery = 100 * time.Millisecond
@@ -53,18 +54,21 @@ func (f *Folder) WaitForRoom(ctx context.Context) { f.room.until.Store(&ctx) }
 // SetReserve keeps so many free bytes from the files that are only copies.
 func (f *Folder) SetReserve(bytes uint64) { f.room.reserve.Store(bytes) }
 
+// OnSpillFileLost has a function hear of each ErrSpillFileLost before the read panics with it, so that no recover can hide one.
+func (f *Folder) OnSpillFileLost(hear func(error)) { f.room.lost.Store(&hear) }
+
 // reserveSlack is more than any copy takes between two looks at the disk.
 const reserveSlack = 16 << 20
 
-// exceedsReserve reports whether a copy may take some more of the disk.
-func (r *room) exceedsReserve() bool {
+// spares reports whether a copy may take so many more bytes of the disk.
+func (r *room) spares(bytes int) bool {
 	free, err := FreeBytes(r.dir)
-	return err != nil || free > reserveSlack && free-reserveSlack > r.reserve.Load()
+	return err != nil || free-min(free, reserveSlack+uint64(bytes)) > r.reserve.Load()
 }
 
 // LacksRoom reports whether a flush might have to wait. It does not touch the disk.
 func (f *Folder) LacksRoom() bool {
-	return f.room.waiting.Load() > 0 || slices.ContainsFunc(f.stores, func(s *folderStore) bool { return !s.writable.Load() })
+	return f.room.waiting.Load() > 0 || slices.ContainsFunc(f.stores, (*folderStore).standsBy)
 }
 
 const (

@@ -199,3 +199,69 @@ func TestAnyFileOperationMayFailWithoutLosingAFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestABaseIsAdoptedOnlyOnceThereIsRoom(t *testing.T) {
+	dir, full := usedFolder(t), useFillingDisk(t, syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite)
+	f := must(open(dir))
+	for _, p := range partsAt(segmentSize) {
+		f.History.Bases().Add(p)
+	}
+	flush(f.History)
+	check(f.Close())
+	full.Store(true)
+	f = must(open(dir))
+	defer f.Close()
+	if err := f.History.Bases().Adopt(); err != nil || must(replay(t, f.History)) != 10 {
+		t.Errorf("it does not go on from the old floor: %v", err)
+	}
+	full.Store(false)
+	if check(f.Tend()); !f.History.Bases().Adoptable() {
+		t.Error("the base is forgotten")
+	}
+}
+
+func TestAFolderOpensAgainAfterAFlushHasGivenUpWaiting(t *testing.T) {
+	dir, full := usedFolder(t), useFillingDisk(t, syscall.ENOSPC, errorfs.OpFileWrite)
+	f := must(open(dir))
+	full.Store(true)
+	f.Tail.Add(writesOf(1, 4, 4))
+	if _, err := f.Tail.Flush(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the flush gives %v", err)
+	}
+	_ = f.Close() // a store that has halted says so
+	checkFolder(t, dir, 3, 10)
+	full.Store(false)
+	checkFolder(t, dir, 3, 10)
+}
+
+func TestDamageThatIsMetAtTheEndOfAStandbyIsSalvaged(t *testing.T) {
+	dir, full := darkCampsFolder(t), useFillingDisk(t, syscall.ENOSPC, errorfs.OpCreate)
+	full.Store(true)
+	f := must(open(dir))
+	damageLog(dir, "writes")
+	full.Store(false)
+	if err := f.Tend(); !errors.Is(err, store.ErrWritesDamaged) {
+		t.Errorf("got %v", err)
+	}
+	check(errors.Join(f.Close(), store.CondemnWrites(dir)))
+	f = must(open(dir))
+	defer f.Close()
+	if loss := f.Tail.Loss(); loss == nil || loss.Kept != waitingWrites {
+		t.Errorf("the report is %v", loss)
+	}
+}
+
+func TestAFloodIsSavedOnADiskWithoutHardLinks(t *testing.T) {
+	files := errorfs.Wrap(newDisk(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink {
+			return &os.LinkError{Op: "link", Err: syscall.EPERM}
+		}
+		return nil
+	}))
+	kv := must(store.OpenPebble(files, dir))
+	step := must(flood.start(t, kv))
+	check(errors.Join(step(1), step(2), kv.Close()))
+	if n, err := flood.reopen(t, files); n != 2 {
+		t.Errorf("it has step %d: %v", n, err)
+	}
+}

@@ -32,14 +32,9 @@ func asWritesDamage(err error) error {
 	return err
 }
 
-// condemnedName is an empty file in a store of writes that is to be salvaged, even if it looks sound.
-// A start doesn't read what has been deleted, whereas a compaction does.
-const condemnedName = "DAMAGED"
-
-// CondemnWrites has the next Open salvage the tentative writes.
-func CondemnWrites(dir string) error {
-	return os.WriteFile(filepath.Join(writesStore.in(dir), condemnedName), nil, 0o600)
-}
+// CondemnWrites has the next Open salvage the tentative writes, even if they look sound: a start doesn't read what has been
+// deleted, whereas a compaction does. It leaves the folder as a salvage that was cut short would, which takes no room.
+func CondemnWrites(dir string) error { return setWritesAside(dir) }
 
 // salvageWrites returns the content of a store to take the damaged one's place. It changes no file.
 func salvageWrites(dir string, cause error) ([]Edit, error) {

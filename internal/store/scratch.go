@@ -17,7 +17,7 @@ const (
 
 // scratchSpillFiles are those of a folder's scratches.
 type scratchSpillFiles struct {
-	dir string
+	room *room
 
 	mu   sync.Mutex
 	open map[*SpillFile]bool // nil once the folder is closed
@@ -30,13 +30,11 @@ type scratchSpillFile struct {
 }
 
 // NewScratch returns a scratch that lasts no longer than the folder is open. It is not safe for concurrent use.
-// It keeps its bytes in memory if they would leave less than reserve free on the disk.
-func (f *Folder) NewScratch(reserve uint64) bayou.Scratch {
+func (f *Folder) NewScratch() bayou.Scratch {
 	var last *scratchSpillFile
 	return func(data []byte) func() string {
 		if last == nil || last.bytes >= scratchSpillFileBytes {
-			free, err := FreeBytes(f.dir)
-			last = f.scratch.add(err == nil && free > reserve && free-reserve > 4*scratchSpillFileBytes)
+			last = f.scratch.add()
 		}
 		spillFile, places := last, make([]uint64, 0, 1)
 		for item := range slices.Chunk(data, scratchItemMax) {
@@ -54,10 +52,10 @@ func (f *Folder) NewScratch(reserve uint64) bayou.Scratch {
 	}
 }
 
-func (s *scratchSpillFiles) add(onDisk bool) *scratchSpillFile {
+func (s *scratchSpillFiles) add() *scratchSpillFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spillFile := &scratchSpillFile{SpillFile: &SpillFile{dir: s.dir, writeAt: spillFilePiece, closed: !onDisk || s.open == nil}}
+	spillFile := &scratchSpillFile{SpillFile: &SpillFile{room: s.room, writeAt: spillFilePiece, closed: s.open == nil}}
 	if !spillFile.closed { // or else it writes nothing
 		s.open[spillFile.SpillFile] = true
 		runtime.AddCleanup(spillFile, s.remove, spillFile.SpillFile)

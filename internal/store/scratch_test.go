@@ -26,9 +26,11 @@ func TestAScratchKeepsJustTheFilesThatCanStillBeRead(t *testing.T) {
 			}
 		}
 	}
-	scratch, large := f.NewScratch(0), bytes.Repeat([]byte("abc"), scratchSpillFileBytes/3+1)
+	scratch, large := f.NewScratch(), bytes.Repeat([]byte("abc"), scratchSpillFileBytes/3+1)
 	first, second := scratch(large), scratch(large[1:2*spillFilePiece])
-	withoutRoom := f.NewScratch(math.MaxUint64)(large)
+	expectFiles(2)
+	f.SetReserve(math.MaxUint64)
+	withoutRoom := f.NewScratch()(large)
 	if expectFiles(2); withoutRoom() != string(large) || first() != string(large) {
 		t.Error("an item that takes several places has changed")
 	}

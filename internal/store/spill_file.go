@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,7 +32,7 @@ var ErrSpillFileLost = errors.New("the shelf of old ids can't be read back")
 // A SpillFile is a spill.File in a file. Like swap space, it is never synced, and means nothing to
 // whoever opens the folder next. They fill their own from the checkpoint and the history.
 type SpillFile struct {
-	dir    string
+	room   *room
 	writer sync.WaitGroup
 
 	mu        sync.Mutex
@@ -43,15 +44,15 @@ type SpillFile struct {
 	closed    bool
 }
 
-// newSpillFile removes the spill files that earlier processes have left in dir.
-func newSpillFile(dir string) *SpillFile {
-	entries, _ := os.ReadDir(dir) // what is left only wastes space
+// newSpillFile removes the spill files that earlier processes have left.
+func newSpillFile(r *room) *SpillFile {
+	entries, _ := os.ReadDir(r.dir) // what is left only wastes space
 	for _, e := range entries {
 		if strings.HasPrefix(e.Name(), spillFilePrefix) {
-			_ = os.Remove(filepath.Join(dir, e.Name()))
+			_ = os.Remove(filepath.Join(r.dir, e.Name()))
 		}
 	}
-	return &SpillFile{dir: dir, writeAt: spillFilePiece}
+	return &SpillFile{room: r, writeAt: spillFilePiece}
 }
 
 // close removes the file, which Windows allows only once it is closed.
@@ -86,7 +87,7 @@ func spillFileSum(place uint64, data []byte) uint32 {
 	return uint32(xxhash.Sum64(data) ^ place ^ place>>32)
 }
 
-// write empties the buffer. What the disk refuses stays in memory, and is tried again later.
+// write empties the buffer. What the disk refuses, or has no room for beside the reserve, stays in memory, and is tried again later.
 func (s *SpillFile) write() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -94,8 +95,10 @@ func (s *SpillFile) write() {
 		file, piece, offset := s.file, s.unwritten, s.written
 		s.mu.Unlock()
 		var err error
-		if file == nil {
-			file, err = os.CreateTemp(s.dir, spillFilePrefix)
+		if !s.room.spares(len(piece)) {
+			err = syscall.ENOSPC
+		} else if file == nil {
+			file, err = os.CreateTemp(s.room.dir, spillFilePrefix)
 		}
 		if err == nil {
 			_, err = file.WriteAt(piece, offset)
@@ -132,7 +135,11 @@ func (s *SpillFile) Get(place uint64) string {
 		err = errors.New("a checksum is wrong")
 	}
 	if err != nil {
-		panic(fmt.Errorf("%w from %s: %w", ErrSpillFileLost, s.dir, err))
+		err = fmt.Errorf("%w from %s: %w", ErrSpillFileLost, s.room.dir, err)
+		if hear := s.room.lost.Load(); hear != nil {
+			(*hear)(err)
+		}
+		panic(err)
 	}
 	return unsafe.String(unsafe.SliceData(data), len(data))
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,7 +32,7 @@ func fillSpillFile(t *testing.T, s *SpillFile, tag string) uint64 {
 
 func TestASpillFileGivesBackWhatWasPut(t *testing.T) {
 	dir := t.TempDir()
-	s := newSpillFile(dir)
+	s := newSpillFile(&room{dir: dir})
 	var users sync.WaitGroup
 	for _, tag := range []string{"a", "b", "c"} {
 		users.Go(func() { fillSpillFile(t, s, tag) })
@@ -40,7 +41,7 @@ func TestASpillFileGivesBackWhatWasPut(t *testing.T) {
 		t.Errorf("%d bytes are still in memory", len(s.unwritten))
 	}
 	s.file.Close() // as in a crash
-	s = newSpillFile(dir)
+	s = newSpillFile(&room{dir: dir})
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the next start leaves %v", left)
 	}
@@ -53,7 +54,7 @@ func TestASpillFileGivesBackWhatWasPut(t *testing.T) {
 
 func TestASpillFileKeepsWhatTheDiskRefuses(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not yet")
-	s := newSpillFile(dir)
+	s := newSpillFile(&room{dir: dir})
 	defer s.close()
 	first := fillSpillFile(t, s, "a")
 	if err := os.Mkdir(dir, 0o700); err != nil {
@@ -64,12 +65,27 @@ func TestASpillFileKeepsWhatTheDiskRefuses(t *testing.T) {
 	}
 }
 
+func TestASpillFileLeavesTheReserveAlone(t *testing.T) {
+	s := newSpillFile(&room{dir: t.TempDir()})
+	defer s.close()
+	s.room.reserve.Store(math.MaxUint64)
+	if fillSpillFile(t, s, "a"); s.written > 0 {
+		t.Errorf("it has taken %d bytes", s.written)
+	}
+	s.room.reserve.Store(0)
+	if fillSpillFile(t, s, "b"); len(s.unwritten) >= spillFilePiece {
+		t.Errorf("%d bytes are still in memory", len(s.unwritten))
+	}
+}
+
 func TestADamagedSpillFileGivesNoAnswer(t *testing.T) {
 	for name, damage := range map[string]func(*os.File) error{
 		"cut short": func(f *os.File) error { return f.Truncate(2) },
 		"zeroed":    func(f *os.File) error { _, err := f.WriteAt(make([]byte, 4096), 0); return err },
 	} {
-		s := newSpillFile(t.TempDir())
+		var heard error
+		s := newSpillFile(&room{dir: t.TempDir()})
+		s.room.lost.Store(new(func(err error) { heard = err }))
 		first := fillSpillFile(t, s, "a")
 		if err := damage(s.file); err != nil {
 			t.Fatal(err)
@@ -77,7 +93,7 @@ func TestADamagedSpillFileGivesNoAnswer(t *testing.T) {
 		defer s.close()
 		func() {
 			defer func() {
-				if err, _ := recover().(error); !errors.Is(err, ErrSpillFileLost) {
+				if err, _ := recover().(error); !errors.Is(err, ErrSpillFileLost) || heard != err {
 					t.Errorf("%s: the read ended with %v", name, err)
 				}
 			}()

@@ -10,7 +10,12 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"emberline/internal/disk"
 )
+
+// ErrReopen reports that a store has failed to leave its standby. Opening the folder again finds out why.
+var ErrReopen = errors.New("a store could not be opened for writing")
 
 // A folderStore is one of the two stores of an open folder.
 //
@@ -67,6 +72,8 @@ func (s *folderStore) openForWriting() error {
 	return nil
 }
 
+func (s *folderStore) standsBy() bool { return !s.writable.Load() }
+
 // leaveStandby returns nil once the store is open for writing. A lack of room means to try again.
 func (s *folderStore) leaveStandby() error {
 	if s.writable.Load() {
@@ -88,8 +95,11 @@ func (s *folderStore) leaveStandby() error {
 	if err == nil {
 		err = s.openForWriting()
 	}
+	if disk.IsNoRoom(err) {
+		err = errors.New(err.Error()) // it may be half open, so there is no waiting for room
+	}
 	if err != nil {
-		err = fmt.Errorf("opening a store for writing: %v", err) // it may be half open, so this is final
+		err = fmt.Errorf("%w: %w", ErrReopen, err)
 		s.kv.guard.fail(err)
 	}
 	return err
