@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -266,4 +267,30 @@ func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {
 		writeFile(dir, store.LabelName, line)
 	}
 	checkFolder(t, dir, 3, 10)
+}
+
+// BenchmarkFlush saves single writes as for an acknowledgement, and thousands at once as a voter does in a return. All but
+// the last hundred flushes commit meanwhile.
+func BenchmarkFlush(b *testing.B) {
+	for _, size := range []uint64{1, 4000} {
+		b.Run(fmt.Sprint(size, " writes"), func(b *testing.B) {
+			f, n, tended := must(open(b.TempDir())), uint64(0), time.Now()
+			defer f.Close()
+			ws := writesOf(1, 1, size)
+			for _, w := range ws {
+				w.Body = strings.Repeat(w.Body, 2) + "Engine 41 wants a tender near the Ridge fire, or else any within 20 km"
+			}
+			for ; b.Loop(); n++ {
+				for i, w := range ws {
+					w.Seq = n*size + uint64(i) + 1
+				}
+				f.Tail.Add(ws)
+				f.Tail.Forget(bayou.Vector{1: (max(n, 100) - 100) * size})
+				if must(f.Tail.Flush()); time.Since(tended) > time.Second {
+					check(f.Tend())
+					tended = time.Now()
+				}
+			}
+		})
+	}
 }

@@ -137,3 +137,18 @@ func TestNotesThatAnEarlierReleaseHasChangedAreNotUndone(t *testing.T) {
 		t.Errorf("a later salvage gives the notes %s", got)
 	}
 }
+
+// Release 0.3.1 makes no copy of the notes.
+func TestASalvageTakesTheNotesFromTheStoreIfTheDamageHasMissedThem(t *testing.T) {
+	dir := darkCampsFolder(t)
+	check(os.Remove(filepath.Join(dir, "writes", store.NotesCopyName)))
+	table := must(filepath.Glob(filepath.Join(dir, "writes", "*.sst")))[0]
+	data := must(os.ReadFile(table))
+	data[len(data)/2] ^= 1
+	check(os.WriteFile(table, data, 0o600))
+	f := must(open(dir))
+	defer f.Close()
+	if latest, dropped := f.Tail.Note("latest"), f.Tail.Note("dropped"); f.Tail.Loss() == nil || string(latest) != fmt.Sprint(waitingWrites-1) || dropped != nil {
+		t.Errorf("the notes are %q and %q, and the report is %v", latest, dropped, f.Tail.Loss() != nil)
+	}
+}

@@ -49,8 +49,11 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	notes, err := readNotesCopy(vfs.Default, source)
 	if err != nil {
 		return nil, fmt.Errorf("salvaging its notes: %w", err)
-	} else if notes == nil {
-		cause = fmt.Errorf("%w; the notes beside the writes are lost too", cause)
+	}
+	if notes == nil {
+		if notes = notesInStore(source); notes == nil {
+			cause = fmt.Errorf("%w; the notes beside the writes are lost too", cause)
+		}
 	}
 	maps.Copy(records, notes)
 	edits, pieces := usable(records)
@@ -59,6 +62,23 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	loss.Cause, loss.Aside = cause.Error(), nextAsideName(dir)
 	note, _ := json.Marshal(loss) // strings and numbers always encode
 	return append(edits, put(key(notePrefix)+lossNote, note)), nil
+}
+
+// notesInStore returns the notes of a damaged store that still has every batch and can read them all, and otherwise nil.
+func notesInStore(dir string) map[string][]byte {
+	notes := map[string][]byte{}
+	if inspectPebble(vfs.Default, dir, writesStore, func(kv KV) error {
+		for p, err := range scan(kv, key(notePrefix), key(notePrefix+1)) {
+			if err != nil {
+				return err
+			}
+			notes[p.Key] = p.Value
+		}
+		return nil
+	}) != nil {
+		return nil
+	}
+	return notes
 }
 
 // carveStore returns the sound writes and credentials by their keys, without their checksums.

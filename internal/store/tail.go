@@ -302,20 +302,24 @@ func (t *Tail) takeBatch() tailBatch {
 	return batch
 }
 
-// pieceBytes is small, since damage costs a whole piece. One that is a single run may be larger.
-const pieceBytes = 3 << 10
+// Pieces are small, since damage costs a whole one. One that is a single run may be larger. A voter's have no proofs,
+// and are compressed to about a sector; smaller ones would not be, and took three times as long to save in a return.
+const provedPieceBytes, barePieceBytes = 3 << 10, 16 << 10
 
 // pieceLength returns how many of the leading writes can be packed as one piece.
 // A full one ends where a run does, so that it has its signature even if the next is lost.
 func pieceLength(ws []*bayou.Write) int {
-	size, signed := 0, 0
+	size, signed, full := 0, 0, provedPieceBytes
+	if ws[0].Proof == nil {
+		full = barePieceBytes
+	}
 	for i, w := range ws {
 		size += len(w.ID) + len(w.Body)
 		switch {
 		case i == 0:
 		case w.Seq != ws[i-1].Seq+1 || (w.Proof == nil) != (ws[0].Proof == nil):
 			return i
-		case signed > 0 && size > pieceBytes || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax:
+		case signed > 0 && size > full || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax:
 			return cmp.Or(signed, i)
 		}
 		if w.EndsRun() {
