@@ -121,6 +121,10 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 		return fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	defer lock.Close()
+	history := historyStore.in(dir)
+	if err := errors.Join(os.MkdirAll(history, 0o700), os.WriteFile(filepath.Join(history, restoredName), nil, 0o600), disk.SyncDir(history)); err != nil {
+		return err
+	}
 	// The label comes last, so a restore that is cut short leaves a folder that no replica opens.
 	if err = restoreStores(dir, next); err == nil {
 		err = vetHistory(dir, vetter)
@@ -129,10 +133,6 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 		return fmt.Errorf("%w; empty %s before you try again", err, dir)
 	}
 	if err := errors.Join(inspectWrites(dir), inspectHistory(dir)); err != nil {
-		return err
-	}
-	history := historyStore.in(dir)
-	if err := errors.Join(os.WriteFile(filepath.Join(history, restoredName), nil, 0o600), disk.SyncDir(history)); err != nil {
 		return err
 	}
 	// It must not pass through the name of an unfinished folder's label, or a start would empty the stores.

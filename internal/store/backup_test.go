@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -30,6 +31,8 @@ func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
 		restored, openErr := Open(dir, "cluster", "replica", 10)
 		if openErr == nil {
 			openErr = restored.Close()
+		} else if !strings.Contains(openErr.Error(), "restore again") {
+			t.Errorf("its refusal is %q", openErr)
 		}
 		if whole := end == io.EOF; whole != (restoreErr == nil) || whole != (openErr == nil) {
 			t.Errorf("a backup that ends with %v: %v", end, errors.Join(restoreErr, openErr))

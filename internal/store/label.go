@@ -38,7 +38,9 @@ func checkLabel(dir string, want label) (format int, err error) {
 	path := filepath.Join(dir, labelName)
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = checkUnused(dir); err != nil && exists(writesStore.in(dir)) {
+		if err = checkUnused(dir); err != nil && exists(filepath.Join(historyStore.in(dir), restoredName)) {
+			err = errors.New("a restore into it was cut short; move it aside, and restore again")
+		} else if err != nil && exists(writesStore.in(dir)) {
 			err = want.withRemedy(err)
 		}
 		return 0, err
