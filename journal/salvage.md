@@ -9,7 +9,7 @@ One flipped bit used to cost a dark camp all 2,000 of its bookings.
 | option | why not |
 |-|-|
 | Pebble's readers, file by file | By their source: a table needs its footer and index, a log stops at its first bad chunk, and a block's decoder follows offsets through unsafe pointers. Not built. |
-| A second log of our own | It doubles each sync, and does nothing for folders that exist. Not built. |
+| A second log of our own | We thought that it must double each sync. It need not, and was [added later](second-copy-of-waiting-writes.md). |
 | Carving | Chosen. It ties some 200 lines to two of Pebble's formats. |
 
 ## What follows from it
@@ -42,4 +42,4 @@ The salvage then takes no notes at all, as if the whole store had been deleted, 
 
 ## What it still costs
 
-A record is all the writes of one stream that one sync saved. In a table its key lies in the header of a block of about 4 KiB, so damage there takes the whole block, unless it is [a single bit](bugs/one-bit-cost-a-whole-block.md).
+This matters only if [the second copy](second-copy-of-waiting-writes.md) is damaged too. In a table its key lies in the header of a block of about 4 KiB, so damage there takes the whole block, unless it is [a single bit](bugs/one-bit-cost-a-whole-block.md).
