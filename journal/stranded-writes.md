@@ -1,6 +1,6 @@
 # Stranded writes are sent again in a new stream
 
-**Decision.** If a write is gone for good, the replica that accepted the later writes of its stream copies them into a new stream, with their ids and stamps. A voter does the same for anybody's, once the gap has lasted about 30 s. The old stream stays open.
+**Decision.** If a write is gone for good, the replica that accepted the later writes of its stream copies them into a new stream, with their ids and stamps. The primary does the same for anybody's, at once and in its draft. Every replica keeps, counts and sends a write until its id has a result. The old stream stays open.
 
 **We would undo** this if the log could take a stream's writes with a gap. That would change the vectors, the receipts and the session tokens.
 
@@ -30,20 +30,7 @@ A warrant is made from the author's token, for one stream, and the replica keeps
 
 ## When the origin is gone
 
-At first only the origin sent writes again. If a laptop was destroyed and its server's copy of one write was damaged, the sound writes behind that reached a voter, waited there for two sweeps, and were deleted.
-A voter may sign for any write, so it now copies them at that point. Three things differ from the origin's case.
-
-- **The origin may only be asleep,** and then has the missing write. An amend of a missing book would be rejected for good, so the voter leaves out whatever names a booking or a version that has not come. Those commit if the laptop returns. A write whose id has committed is left out too, or each restart of the server would add a duplicate.
-  Names were not enough. A crew cancelled a booking and booked the freed unit again, and the cancel was the damaged write. The voter's copy of the book was rejected, though the laptop came back with both. So it also leaves out a write that was shown a slot which the same owner's booking still has. We first went by the author too, but a dispatcher's two books for two crews are a true clash, and the second would have vanished with her laptop.
-- **Every voter that has the writes copies them,** and not only the primary. Sweeps don't fall at the same time, so a follower could otherwise drop them just before the primary failed. That costs a duplicate now and then.
-- **A copy keeps the note of the voters on whose word the original came.** The first trial dropped it, so that a stolen voter's forgery could have outlasted his revocation. It also dropped the writes without a copy when the voter was low on disk. They now wait.
-  Our first mending of that gave a copy such a note even if its original had the origin's own signature. The note then named nobody, and the other voters refused the stream. Two of 60 mixed seeds found it.
-
-A thief's own writes behind a gap now commit, as his others do. He gains nothing by that, since he could have sent them without the gap.
-
-With the trial, three of 50 seeds failed with "commits …, which nobody accepted". In each, a voter had copied the thief's own parked writes (3, 48 and 2 of them), and the simulation's ledger did not know the new stream.
-The ledger now takes a voter's write for a copy if it repeats one that was accepted, byte for byte, and any other is still a violation. With that all three seeds run to their ends, with every other check.
-So did 80 new seeds with a thief, and 120 more in a build that gave a gap up after one sweep of a second. In those last, voters copied 258 of the thief's writes, but only one honest write was sent again. So that side rests on the tests in `replica/stranded_test.go`.
+At first only the origin sent writes again, so a destroyed laptop's writes behind a damaged one were lost. [The primary now copies them](the-primary-copies-parked-writes.md). That entry also has the design of release 0.4.0, in which each voter did so after half a minute.
 
 ## A replaced machine
 

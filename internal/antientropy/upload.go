@@ -225,7 +225,7 @@ func (u *upload) poll(messages []wire.Message, now time.Duration, pace Pace) []w
 }
 
 func (s *Session) arrived(n bayou.Name) bool {
-	return s.upload.held[n.Stream] >= n.Seq || s.log.IsCommitted(n)
+	return s.upload.held[n.Stream] >= n.Seq || s.log.Settled(n)
 }
 
 // closeRanges forgets the oldest ranges, as far as the receiver holds them.

@@ -58,6 +58,12 @@ type Rules interface {
 	// copy may fare better, it returns a result with the outcome state.Declined. Otherwise it returns "".
 	Declines(r state.Reader, w *Write, result string) string
 
+	// AwaitsResult reports whether a parked write is still owed a result, given the committed state.
+	AwaitsResult(r state.Reader, w *Write) bool
+
+	// Resent returns the body of a write's copy in another stream.
+	Resent(w *Write) string
+
 	// Alters returns the rows that a write may change. If its session's later writes are not to pass it, some stand for that session.
 	Alters(r state.Reader, w *Write, holdsSession bool) []Row
 

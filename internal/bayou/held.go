@@ -33,6 +33,7 @@ type held struct {
 	express   bool // it is an express copy, and another copy stands for it in byID
 	sentAhead bool // it is that other copy
 	hasSteps  bool
+	copied    bool // it is parked, and the newest draft has seen that
 }
 
 // sumSeed is secret, so nobody can choose texts with one sum.

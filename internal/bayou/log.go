@@ -260,9 +260,9 @@ type tailCount struct {
 	uncommitted int
 }
 
-// Oldest returns the lowest stamp among the writes that are tentative as of the head.
+// Oldest returns the lowest stamp among the writes that are tentative as of the head, parked or not.
 func (l *Log) Oldest() (Stamp, bool) {
-	for h := range l.uncommitted().inOrder() {
+	for h := range l.kept().inOrder() {
 		return h.Stamp, true
 	}
 	return 0, false

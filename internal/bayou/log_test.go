@@ -377,8 +377,11 @@ func TestOnlyTheNextWriteOfAStreamJoinsTheTail(t *testing.T) {
 		t.Errorf("with one of its own stream, it took %d writes with error %v", len(fresh), err)
 	}
 	s.receive(t, bayou.NewPeer(), []*bayou.Write{write(2, 3, 9)})
-	if s.view.Look(); s.Held(2) != 1 || s.view.Len() != 1 || s.newDraft().Take(noon).Len() != 1 {
+	if s.view.Look(); s.Held(2) != 1 || s.view.Len() != 1 {
 		t.Errorf("after a gap the stream stands at %d, and the view has %d writes", s.Held(2), s.view.Len())
+	}
+	if s.commitNext(t, s.newDraft()); s.Held(2) != 1 || s.Held(bayou.CopiesOf(2)) != 1 {
+		t.Errorf("a draft takes it to %d, and makes %d copies", s.Held(2), s.Held(bayou.CopiesOf(2)))
 	}
 }
 

@@ -6,32 +6,32 @@ import (
 	"slices"
 )
 
-// A write is parked while the one before it in its stream is missing. Between honest replicas the
-// missing write is always a commit: one that has not arrived yet, or that a crash has taken.
+// A write is parked while the one before it in its stream is missing. Mostly that is a commit which
+// has not arrived yet, or which a crash has taken. It may also have been damaged, or withheld by a thief.
 //
-// A parked write is in no view and no draft, but it is passed on in its place in the tentative
-// order like any other. The primary has every commit, so there the gap is gone, and the write
-// commits before those that may depend on it.
-//
-// A thief can make gaps that never close. Sweep sets those writes aside: they are kept, and still
-// join the tail if the gap is filled, but they are not counted and go to no peer.
+// A parked write is in no view. But like any other it is kept, counted and passed on in its place in the
+// tentative order, until it has a result. The primary has every commit, so a gap that it sees is real, and its
+// draft decides a copy in that same place; see copies.go. So a thief gains no more by a gap than by a flood.
 type parking struct {
 	streams map[Stream]*parkedStream
 	stirred map[Stream]bool // the streams whose gaps may have closed
-	active  int             // streams that are not set aside
-	// reorders counts the writes that were parked ahead of others of their stream.
-	reorders int
+	len     int
+	added   int // writes ever parked
+	epochs  int // the last that was given to a stream
 }
 
 type parkedStream struct {
 	writes []*held // by Seq; never empty
-	sweeps int     // that have found it parked
+	// epoch is new whenever a write is parked ahead of all or some others, which voids any place that was noted among them.
+	epoch    int
+	answered int // so many of the first writes had their results at the last sweep
 }
 
-// setAsideAfter is the number of sweeps that a gap must outlast.
-const setAsideAfter = 2
-
-func (s *parkedStream) setAside() bool { return s.sweeps >= setAsideAfter }
+// A parkedPlace is how far a stream's parked writes have been sent.
+type parkedPlace struct {
+	epoch int
+	seq   uint64
+}
 
 func newParking() parking {
 	return parking{streams: map[Stream]*parkedStream{}, stirred: map[Stream]bool{}}
@@ -60,10 +60,10 @@ func (p *parking) add(t *tail, writes []*Write) (fresh []*Write) {
 			if s == nil {
 				s = new(parkedStream)
 				p.streams[w.Stream] = s
-				p.active++
 			}
-			if i < len(s.writes) {
-				p.reorders++
+			if i == 0 || i < len(s.writes) {
+				p.epochs++
+				s.epoch, s.answered = p.epochs, 0
 			}
 			s.writes, p.stirred[w.Stream] = slices.Insert(s.writes, i, t.hold(w)), true
 			t.pageOut(s.writes)
@@ -71,6 +71,7 @@ func (p *parking) add(t *tail, writes []*Write) (fresh []*Write) {
 		}
 		writes = writes[n:]
 	}
+	p.len, p.added = p.len+len(fresh), p.added+len(fresh)
 	return fresh
 }
 
@@ -87,7 +88,7 @@ func (p *parking) unparkedEnd(run []*Write) []*Write {
 }
 
 // stir must be told of each stream that gets a write or a commit. Only those are looked at
-// again, since a thief can leave any number parked for good.
+// again, since a thief can park any number.
 func (p *parking) stir(s Stream) {
 	if p.streams[s] != nil {
 		p.stirred[s] = true
@@ -102,55 +103,32 @@ func (p *parking) release(take func(*held) bool) {
 	stirred := slices.Sorted(maps.Keys(p.stirred)) // the order decides which copy a retry finds
 	p.stirred = map[Stream]bool{}
 	for _, stream := range stirred {
-		s := p.streams[stream]
-		for len(s.writes) > 0 && take(s.writes[0]) {
-			s.writes = s.writes[1:]
+		writes := p.streams[stream].writes
+		n := 0
+		for n < len(writes) && take(writes[n]) {
+			n++
 		}
-		if len(s.writes) == 0 {
-			if delete(p.streams, stream); !s.setAside() {
-				p.active--
-			}
-		}
+		p.drop(stream, n)
 	}
 }
 
-func (p *parking) sweep() {
-	for _, s := range p.streams {
-		if s.sweeps++; s.sweeps == setAsideAfter {
-			p.active--
-		}
+// drop removes the first n writes of a stream.
+func (p *parking) drop(stream Stream, n int) {
+	s := p.streams[stream]
+	s.writes, s.answered, p.len = s.writes[n:], max(s.answered-n, 0), p.len-n
+	if len(s.writes) == 0 {
+		delete(p.streams, stream)
+		delete(p.stirred, stream)
 	}
-}
-
-// waiting returns the parked writes of each stream that is not set aside, in no order.
-func (p *parking) waiting() (all runs) {
-	if p.active == 0 {
-		return nil
-	}
-	for _, s := range p.streams {
-		if !s.setAside() {
-			all = append(all, s.writes)
-		}
-	}
-	return all
-}
-
-func (p *parking) count() (n int) {
-	for _, writes := range p.waiting() {
-		n += len(writes)
-	}
-	return n
 }
 
 // unsent returns more than a quota of each stream's parked writes that a peer has not been sent,
 // or all. Each is a run by itself, as they may have holes between them.
 func (p *parking) unsent(to *Peer, quota Quota) (next runs) {
-	if to.reorders != p.reorders {
-		to.parked, to.reorders = Vector{}, p.reorders
-	}
-	for _, writes := range p.waiting() {
-		s, share := writes[0].Stream, quota
-		i, sent := p.find(Name{s, max(to.parked[s], to.held[s])})
+	maps.DeleteFunc(to.parked, func(s Stream, at parkedPlace) bool { return p.streams[s] == nil || p.streams[s].epoch != at.epoch })
+	for s, parked := range p.streams {
+		writes, share := parked.writes, quota
+		i, sent := p.find(Name{s, max(to.parked[s].seq, to.held[s])})
 		if sent {
 			i++
 		}
@@ -207,63 +185,55 @@ func (l *Log) FirstParked() (first []*Write) {
 	return first
 }
 
-// DropParked forgets the parked writes of a stream.
-func (l *Log) DropParked(stream Stream) {
-	if s := l.parked.streams[stream]; s != nil && !s.setAside() {
-		l.parked.active--
-	}
-	delete(l.parked.streams, stream)
-	delete(l.parked.stirred, stream)
+// DropParked forgets the parked writes of a stream that has some.
+func (l *Log) DropParked(stream Stream) { l.parked.drop(stream, len(l.parked.streams[stream].writes)) }
+
+// ParkedCount counts the parked writes.
+func (l *Log) ParkedCount() int { return l.parked.len }
+
+func (l *Log) awaitsResult(h *held) bool {
+	return l.tail.rules.AwaitsResult(l.applied.Tables, h.write())
 }
 
-// Sweep is to be called at long intervals, each time when the log is known to have had every
-// commit a moment ago. A gap that outlasts two sweeps is no commit.
-func (l *Log) Sweep() { l.parked.sweep() }
-
-// SetAside returns the named write if it is parked and has been set aside, or else nil.
-func (l *Log) SetAside(n Name) *Write {
-	if i, known := l.parked.find(n); known && l.parked.streams[n.Stream].setAside() {
-		return l.parked.streams[n.Stream].writes[i].write()
+// Settled reports whether a write that has been here needs nothing more: it has committed, or else a copy of it has.
+func (l *Log) Settled(n Name) bool {
+	if n.Seq <= l.Held(n.Stream) {
+		return l.IsCommitted(n)
 	}
-	return nil
+	i, parked := l.parked.find(n)
+	return !parked || !l.awaitsResult(l.parked.streams[n.Stream].writes[i])
 }
 
-// SetAsideBytes estimates the memory that such writes take.
-func (l *Log) SetAsideBytes() (n int) {
-	const perWrite, perStream = 256, 2 << 10 // a proof, and credentials
-	for _, s := range l.parked.streams {
-		if s.setAside() {
-			n += perStream
-			for _, h := range s.writes {
-				n += perWrite + len(h.write().ID) + len(h.write().Body)
-			}
+// Sweep forgets the parked writes that had their results at the last sweep, and returns where they ended.
+// It takes only a stream's first writes, since a run is proved by its last and the store forgets a stream from its start.
+func (l *Log) Sweep() (dropped Vector) {
+	dropped = Vector{}
+	for stream, s := range l.parked.streams {
+		if s.answered > 0 && l.tail.last(stream) == nil {
+			dropped[stream] = s.writes[s.answered-1].Seq
+			l.parked.drop(stream, s.answered)
+		}
+		for s.answered < len(s.writes) && !l.awaitsResult(s.writes[s.answered]) {
+			s.answered++
 		}
 	}
-	return n
+	return dropped
 }
 
-// HoldsAny reports whether any write that has not committed, parked or not, is of some sort.
-func (l *Log) HoldsAny(of func(*Write) bool) bool {
+// kept is uncommitted with the parked writes.
+func (l *Log) kept() runs {
 	all := l.uncommitted()
 	for _, s := range l.parked.streams {
 		all = append(all, s.writes)
 	}
-	return slices.ContainsFunc(all, func(run []*held) bool {
-		return slices.ContainsFunc(run, func(h *held) bool { return of(h.write()) })
-	})
+	return all
 }
 
-// DropSetAside forgets the streams that have only writes which are set aside, unless keep asks for
-// the first of those. It returns where the dropped streams ended.
-func (l *Log) DropSetAside(keep func(*Write) bool) Vector {
-	dropped := Vector{}
-	for stream, s := range l.parked.streams {
-		if s.setAside() && l.tail.last(stream) == nil && !keep(s.writes[0].write()) {
-			dropped[stream] = s.writes[len(s.writes)-1].Seq
-			l.DropParked(stream)
-		}
-	}
-	return dropped
+// HoldsAny reports whether any write that has not committed, parked or not, is of some sort.
+func (l *Log) HoldsAny(of func(*Write) bool) bool {
+	return slices.ContainsFunc(l.kept(), func(run []*held) bool {
+		return slices.ContainsFunc(run, func(h *held) bool { return of(h.write()) })
+	})
 }
 
 // Lacks reports whether the named write is neither held nor parked.

@@ -18,7 +18,7 @@ func (d *Draft) Ahead() int {
 // Untaken counts the writes that Take could give the draft.
 func (d *Draft) Untaken() int {
 	l := d.log
-	n := l.Uncommitted() - int(d.count-min(d.count, l.head.Commit))
+	n := l.Uncommitted() + d.copies.uncommitted(l) - int(d.count-min(d.count, l.head.Commit))
 	if l.withheld != 0 {
 		n -= int(l.own.Seq - l.withheld + 1)
 	}
@@ -52,6 +52,7 @@ func (d *Draft) Take(now time.Time) *Batch {
 	if b.turn {
 		d.turnDue.Store(true)
 	}
+	d.copyParked()
 	for h := range d.inRounds() {
 		if len(b.writes) == takeWritesMax {
 			b.last = false
@@ -70,21 +71,20 @@ func (d *Draft) PutFirst(last Name) { d.round = Vector{last.Stream: last.Seq} }
 
 // inRounds yields the untaken writes of the draft's round, and then starts the next round.
 func (d *Draft) inRounds() iter.Seq[*held] {
-	untaken := func() runs { return d.log.released(func(s Stream) uint64 { return d.taken[s] }) }
 	return func(yield func(*held) bool) {
-		for h := range untaken().upTo(d.round).inOrder() {
+		for h := range d.untaken().upTo(d.round).inOrder() {
 			if !yield(h) {
 				return
 			}
 		}
-		next := untaken()
+		next := d.untaken()
 		d.round = next.tips()
 		for h := range next.pick(d.rules.IsUrgent).inOrder() {
 			if !yield(h) {
 				return
 			}
 		}
-		untaken().inOrder()(yield)
+		d.untaken().inOrder()(yield)
 	}
 }
 

@@ -38,6 +38,8 @@ func (priced) StepIDs(string) []string                         { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
 func (priced) Expect(state.Expecter, []*bayou.Write)           {}
 func (priced) Recall(func(bayou.CSN) (string, string, string)) {}
+func (priced) AwaitsResult(state.Reader, *bayou.Write) bool    { return true }
+func (priced) Resent(w *bayou.Write) string                    { return w.Body }
 func (priced) Tick(time.Time)                                  {}
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }

@@ -80,7 +80,7 @@ func (v *View) Committed() *state.Tables { return v.shown.base.Tables }
 func (v *View) IsCommitted(n Name) bool { return v.shown.base.Vector[n.Stream] >= n.Seq }
 
 // Waiting counts the writes that are tentative at the view's commit.
-func (v *View) Waiting() int { return v.log.tail.len + v.log.parked.count() }
+func (v *View) Waiting() int { return v.log.tail.len + v.log.parked.len }
 
 // Settled counts those of them that the log has seen commit since.
 func (v *View) Settled() int { return v.log.tail.len - v.log.Uncommitted() }

@@ -24,10 +24,9 @@ const (
 var errRetiringOnLowDisk = errors.New("this replica is low on disk, so it takes no commits and can't see what has become of its writes; " +
 	"keep the folder, and try again with more free space or a smaller --reserve")
 
-// Retire runs a stopped replica, for no client, until every write in its folder is
-// committed, which means that a majority of voters has it on disk. If ctx ends first, it
-// returns how many are left. Writes that peers send meanwhile are theirs to look after, and
-// a thief's parked writes, which can never commit, are not waited for.
+// Retire runs a stopped replica, for no client, until every write in its folder has
+// a committed result, which means that a majority of voters has that on disk. If ctx ends first, it
+// returns how many are left. Writes that peers send meanwhile are theirs to look after.
 //
 // It refuses a folder that its mark shows to be old or empty, since the real one may hold more.
 // It also fails unless the voters have the commits in the folder.
@@ -71,7 +70,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		case <-n.Done():
 			return left, nil
 		}
-		n.shell.Load().look(func(r replica.Reporter) { left = max(uncommitted(r, names), r.Resending()) })
+		n.shell.Load().look(func(r replica.Reporter) { left = max(r.Unsettled(names), r.Resending()) })
 	}
 	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil {
 		return 0, err
@@ -185,15 +184,4 @@ func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
 		names = append(names, w.Name)
 	}
 	return names, folder.History.Synced(), errors.Join(err, folder.Close())
-}
-
-func uncommitted(r replica.Reporter, names []bayou.Name) (count int) {
-	log, _ := r.Inspect()
-	committed := log.HeadVector()
-	for _, name := range names {
-		if name.Seq > committed[name.Stream] && !r.Bogus(name) {
-			count++
-		}
-	}
-	return count
 }

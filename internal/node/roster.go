@@ -189,7 +189,7 @@ func (sh *shell) prepareStop() {
 	}
 	ctx, cancel = context.WithTimeout(context.Background(), heirPatience)
 	defer cancel()
-	if err := sh.poll(ctx, func(r replica.Reporter) (bool, error) { return uncommitted(r, waiting) == 0, nil }); err != nil {
+	if err := sh.poll(ctx, func(r replica.Reporter) (bool, error) { return r.Unsettled(waiting) == 0, nil }); err != nil {
 		sh.cfg.Log.Warn("stopping without a complete handover", "err", err)
 	}
 }

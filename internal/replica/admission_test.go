@@ -186,6 +186,17 @@ func TestWritesThatDoNotCommitHoldUpOnlyTheirOwnCamp(t *testing.T) {
 	}
 }
 
+func TestAVoterTakesABacklogBehindAGapAtFullSpeed(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	camp := campsAt(g, 1)[0]
+	camp.last.Seq = 5 // so all are parked
+	camp.offer(8 * partWrites)
+	if g.pass(admit.Patience/2, nil); g.db.head() < 8*partWrites {
+		t.Errorf("only %d have committed", g.db.head())
+	}
+}
+
 func TestQueuedWritesOutlastTheirLinkButNotAFaultOfIt(t *testing.T) {
 	g := stalledPrimary(t)
 	camps := campsAt(g, 3)

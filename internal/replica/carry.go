@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
+	"sort"
 
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
@@ -243,12 +243,11 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	return point, nil
 }
 
-// Awaiting counts the file's writes that are not yet committed here, and reports whether some are
-// about to be. That takes a primary in reach, and a write that is not parked.
+// Awaiting counts the file's writes that have no result here yet, and reports whether some are
+// about to get one. That takes a primary in reach, and a write that is not parked.
 func (c Courier) Awaiting(d *Delivery) (writes int, soon bool) {
-	committed := c.db.log.HeadVector()
 	for stream, seqs := range d.seqs {
-		done, _ := slices.BinarySearch(seqs, committed[stream]+1)
+		done := sort.Search(len(seqs), func(i int) bool { return !c.db.log.Settled(bayou.Name{Stream: stream, Seq: seqs[i]}) })
 		writes += len(seqs) - done
 		soon = soon || done < len(seqs) && seqs[done] <= c.db.log.Held(stream)
 	}

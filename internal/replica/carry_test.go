@@ -87,7 +87,7 @@ func TestParkedWritesThatFollowNothingDoNotSpoilAFile(t *testing.T) {
 		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, ID: "peer:1", Body: cancelBody}
 	}
 	voter.must(voter.carry(wire.Hello{Self: carrier}, wire.Writes{write(6, 9)}, wire.Writes{write(7, 1)}))
-	if voter.run(); voter.db.head() != 2 {
+	if voter.run(); voter.db.head() != 3 || voter.db.log.Held(6) != 0 || voter.db.log.Held(7) != 1 {
 		t.Errorf("the voter is at commit %d", voter.db.head())
 	}
 }

@@ -88,6 +88,7 @@ func (db *database) disowned() func(*bayou.Write) bool {
 // dropDisowned takes them off the disk, given the ends of their streams. The log has parked the others in
 // those streams, which stay, since they may be ones that this replica has acknowledged.
 func (db *database) dropDisowned(streams bayou.Vector, count int) {
+	db.madeGaps = true
 	db.forget(streams) // it reaches the disk in one batch with what follows
 	for s := range streams {
 		db.Tail.Add(db.log.Parked(s))

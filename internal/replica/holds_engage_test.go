@@ -130,7 +130,7 @@ func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
 		t.Fatal("it is not cut off")
 	}
 	up := g.inTouch()
-	if g.passWithBeacons(setAsideWithin, up, g.db.head()); g.absenceTold(up) != wire.Present {
+	if g.passWithBeacons(longGap, up, g.db.head()); g.absenceTold(up) != wire.Present {
 		t.Error("it still waits for the write")
 	}
 }

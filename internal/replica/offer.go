@@ -92,7 +92,8 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 func (sv *Service) mayCover(c *WriteCall) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
 	declared := c.Retry || c.First != nil || c.Garbled || c.stale
-	return !declared && sv.holds.Current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
+	whole := sv.db.log.ParkedCount() == 0 // a parked write is in no view, and may have been covered
+	return !declared && whole && sv.holds.Current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
 }
 
 func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {

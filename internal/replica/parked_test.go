@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/schema"
-	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-// setAsideWithin is how long a gap lasts in touch, as spec/threats.md promises.
-const setAsideWithin = 30 * time.Second
+// longGap is many sweeps and beacons long.
+const longGap = 30 * time.Second
 
 // inTouch returns a link to a voter that says that no commit is missing.
 func (g *rig) inTouch() *Link { return g.hear(office, wire.Status{Hops: 1, Primary: office.Name}) }
@@ -60,61 +60,76 @@ func TestThiefsParkedWritesDelayNoReturn(t *testing.T) {
 		}
 		g.drop(voter)
 	}
-	if g.passWithBeacons(setAsideWithin, g.inTouch(), 0); !g.report().Bogus(bayou.Name{Stream: 100, Seq: 9}) {
-		t.Error("after a restart, retire would wait for the first")
+}
+
+// expectOwed fails unless a replica keeps a write, counts it, tells the voters of it, sends it, and would not retire.
+func (g *rig) expectOwed(when string, w *bayou.Write) {
+	g.t.Helper()
+	waiting, _ := antientropy.Backlog(g.db.log)
+	s, left, sent := g.report().Status(), g.report().Unsettled([]bayou.Name{w.Name}), g.offeredOn(g.greeted(neighbour))
+	if g.db.log.Lacks(w.Name) || s.Tentative != 1 || s.OldestTentative == 0 || waiting != 1 || left != 1 || !slices.Equal(sent, []string{w.ID}) {
+		g.t.Errorf("%s, it counts %d since %v, reports %d, would have retire wait for %d, and sends %v", when, s.Tentative, s.OldestTentative, waiting, left, sent)
 	}
 }
 
-func TestLaptopsWordMakesNoParkedWriteBogus(t *testing.T) {
-	g, w := newLaptop(t), honestWrite(7, 9)
-	if g.passWithBeacons(3*setAsideWithin, g.say(g.hear(thief, allIsWell), wire.Writes{w}), 0); g.report().Bogus(w.Name) {
-		t.Error("retire would not wait for it")
-	}
-}
-
-func TestNoWriteIsSetAsideWithoutProofThatNoCommitIsMissing(t *testing.T) {
+func TestAParkedWriteIsOwedUntilItsIDHasAResult(t *testing.T) {
 	for name, wait := range map[string]func(g *rig){
-		"cut off":                func(g *rig) { g.pass(3*setAsideWithin, nil) },
-		"on a parent's own word": func(g *rig) { g.inTouch(); g.pass(3*setAsideWithin, nil) },
-		"behind the beacons":     func(g *rig) { g.passWithBeacons(3*setAsideWithin, g.inTouch(), 1) },
-		"on one beacon": func(g *rig) {
-			g.passWithBeacons(time.Second, g.inTouch(), 0)
-			g.pass(3*setAsideWithin, nil)
-		},
+		"cut off":            func(g *rig) { g.pass(3*longGap, nil) },
+		"on a laptop's word": func(g *rig) { g.passWithBeacons(3*longGap, g.hear(thief, allIsWell), 0) },
+		"in touch":           func(g *rig) { g.passWithBeacons(3*longGap, g.inTouch(), 0) },
+		"behind the beacons": func(g *rig) { g.passWithBeacons(3*longGap, g.inTouch(), 1) },
 	} {
 		g, w := newLaptop(t), honestWrite(7, 2)
-		g.say(g.greeted(neighbour), wire.Writes{w})
-		if wait(g); g.db.log.SetAside(w.Name) != nil {
-			t.Errorf("%s, it was set aside", name)
-		}
+		g.say(g.greeted(server), wire.Writes{w})
+		wait(g)
+		g.restart()
+		wait(g)
+		g.expectOwed(name, w)
 	}
 }
 
-// withGapSetAside returns a laptop to which a thief has passed an honest write without the one before.
-func withGapSetAside(t *testing.T) (g *rig, voter *Link) {
-	g = newLaptop(t)
-	g.say(g.greeted(thief), wire.Writes{honestWrite(7, 2)})
-	voter = g.inTouch()
-	if g.passWithBeacons(setAsideWithin, voter, 0); !g.report().Bogus(honestWrite(7, 2).Name) || g.report().Status().Tentative > 0 {
-		t.Fatal("the write is not set aside")
+// resultsFor returns the commits that a primary makes of some writes.
+func resultsFor(writes ...*bayou.Write) (commits []wire.Message, last bayou.CSN) {
+	log := newTestPrimary()
+	log.Park(writes)
+	for _, b := range log.commitAll() {
+		commits, last = append(commits, wire.Commits{Block: b}), b.Last()
 	}
-	return g, voter
+	return commits, last
+}
+
+func TestAParkedWriteGoesOnceItsIDHasAResult(t *testing.T) {
+	g, answered, owed := newLaptop(t), honestWrite(7, 2), honestWrite(7, 3)
+	commits, last := resultsFor(answered)
+	g.say(g.greeted(server), wire.Writes{answered, owed})
+	g.passWithBeacons(longGap, g.say(g.inTouch(), commits...), last)
+	if g.restart(); g.db.isOld() {
+		t.Error("the folder seems old without it")
+	}
+	g.passWithBeacons(longGap, g.inTouch(), last)
+	g.expectOwed("with a result for the first of two", owed)
+}
+
+// The write may be a retry whose gap is a commit. Its sender would not send it again on that link.
+func TestAParkedRetryStaysWhileCommitsAreOnTheirWay(t *testing.T) {
+	g, retry := newLaptop(t), honestWrite(7, 2)
+	commits, last := resultsFor(retry)
+	voter := g.say(g.inTouch(), commits...)
+	g.say(voter, wire.Status{Commit: last + 1, Hops: 1, Primary: office.Name})
+	g.say(g.greeted(server), wire.Writes{retry})
+	if g.pass(5*sweepEvery, nil); !g.start.ready || g.db.log.Lacks(retry.Name) {
+		t.Errorf("it has dropped the write, or serves no reads (%t)", !g.start.ready)
+	}
 }
 
 func TestOriginWhoseWriteWasWithheldLosesNothing(t *testing.T) {
-	g, voter := withGapSetAside(t)
+	g := newLaptop(t)
+	g.say(g.greeted(thief), wire.Writes{honestWrite(7, 2)})
+	g.passWithBeacons(longGap, g.inTouch(), 0)
 	writes := wire.Writes{honestWrite(7, 1), honestWrite(7, 2), honestWrite(8, 3), honestWrite(7, 4)}
 	g.say(g.greeted(server), wire.Writes{writes[0]}, writes[2:])
-	if ids := g.offeredOn(voter); !slices.Equal(ids, idsIn(writes)) {
-		t.Errorf("once the gap is filled, and two more of its writes are parked, the voter is offered %v", ids)
-	}
-}
-
-// The gap may be a commit after all, and this may be the write's last copy.
-func TestNoWriteIsBogusWhileCommitsMayBeMissing(t *testing.T) {
-	g, voter := withGapSetAside(t)
-	if g.say(voter, wire.Status{Commit: 1, Hops: 1, Primary: office.Name}); g.report().Bogus(honestWrite(7, 2).Name) {
-		t.Error("retire would not wait for it")
+	if ids := g.offeredOn(g.greeted(neighbour)); !slices.Equal(ids, idsIn(writes)) {
+		t.Errorf("once the gap is filled, and two more of its writes are parked, a peer is offered %v", ids)
 	}
 }
 
@@ -147,36 +162,42 @@ func TestParkedWritesTravelInTheirTurn(t *testing.T) {
 	}
 }
 
-// Parked writes never commit, so not even a revocation would clear them out.
 func TestAVoterKeepsNothingOfWritesThatFollowNothing(t *testing.T) {
 	g, w := newVoterAmong(t), honestWrite(7, 2)
 	g.run()
 	g.say(g.greeted(thief), wire.Writes{w})
-	if g.pass(time.Second, nil); g.db.log.Lacks(w.Name) || g.report().Bogus(w.Name) {
-		t.Fatal("it gave the gap no time")
-	}
-	if g.pass(setAsideWithin+topology.BeaconEvery, nil); !g.db.log.Lacks(w.Name) || !g.report().Bogus(w.Name) {
-		t.Error("the write is still in memory, or retire would wait for it")
+	if g.pass(longGap, nil); g.report().CommitOf(w.ID) == 0 || !g.db.log.Lacks(w.Name) || g.report().Unsettled([]bayou.Name{w.Name}) > 0 {
+		t.Error("the write has no result, or is still in memory, or retire would wait for it")
 	}
 	if g.restart(); !g.db.log.Lacks(w.Name) || g.db.isOld() {
 		t.Error("the write is still on disk, or the folder seems old without it")
 	}
 }
 
+// Such writes leave their ids free.
 func TestARevokedThiefsParkedWritesAreDropped(t *testing.T) {
 	log, g := newTestPrimary(), newLaptop(t)
 	revoke := booking.Request{Op: booking.Revoke, By: schema.Author{Name: "ada", Rights: schema.Admin}, Revocation: schema.Revocation{Replica: keyOf(thief.Name)}}
 	log.Accept("ada:1", revoke.Encode(), time.Unix(1e9, 0))
+	blocks := log.commitAll()
 	link, honest := g.greeted(thief), honestWrite(7, 2)
 	g.say(link, wire.Writes{honest})
 	var last bayou.Name
 	for seq := range uint64(40) { // more pieces than are deleted one by one, up to the end of the numbers
 		last = bayou.Name{Stream: 100, Seq: math.MaxUint64 - 78 + 2*seq}
-		g.say(link, wire.Writes{{Name: last, ID: "parked:1", Body: cancelVia(thief.Name)}})
+		w := &bayou.Write{Name: last, ID: fmt.Sprint("parked:", seq), Body: cancelVia(thief.Name)}
+		g.say(link, wire.Writes{w})
+		log.Park([]*bayou.Write{w})
 		must(g.Tail.Flush())
 	}
-	voter := g.say(g.inTouch(), wire.Commits{Block: log.commitAll()[0]})
-	if g.passWithBeacons(2*setAsideWithin, voter, 1); !g.report().Bogus(last) {
+	voter := g.inTouch()
+	for _, b := range append(blocks, log.commitAll()...) {
+		g.say(voter, wire.Commits{Block: b})
+	}
+	if _, taken := g.db.log.Tables().Lookup("parked:39"); taken || g.db.head() != 41 {
+		t.Fatalf("of %d commits, the last has taken its id: %t", g.db.head(), taken)
+	}
+	if g.passWithBeacons(longGap, voter, g.db.head()); g.report().Unsettled([]bayou.Name{last}) > 0 {
 		t.Error("retire would wait for them")
 	}
 	if g.restart(); !g.db.log.Lacks(last) || g.db.isOld() {
@@ -187,16 +208,20 @@ func TestARevokedThiefsParkedWritesAreDropped(t *testing.T) {
 	}
 }
 
-func TestWritesThatAreSetAsideHaveACeiling(t *testing.T) {
+func TestAFloodBehindGapsEndsLikeAnyOther(t *testing.T) {
 	g := newLaptop(t)
 	large := booking.Request{Op: booking.Cancel, Booking: "e41:1", WriteNote: strings.Repeat("x", 4000)}
 	flood, body := make(wire.Writes, 5000), large.Encode()
 	for i := range flood {
-		flood[i] = &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(100 + i%10), Seq: uint64(9 + i)}, ID: "parked:1", Body: body}
+		flood[i] = &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(100 + i%10), Seq: uint64(9 + i)}, ID: fmt.Sprint("parked:", i%4000), Body: body}
 	}
 	g.say(g.greeted(thief), flood)
-	g.passWithBeacons(setAsideWithin, g.inTouch(), 0)
-	if g.restart(); !g.db.log.Lacks(flood[0].Name) || g.db.isOld() {
+	if g.passWithBeacons(2*longGap, g.inTouch(), 0); g.report().Status().Tentative != len(flood) {
+		t.Fatal("it has given some up without a result")
+	}
+	commits, last := resultsFor(flood...)
+	g.passWithBeacons(longGap, g.say(g.inTouch(), commits...), last)
+	if g.restart(); g.db.log.ParkedCount() > 0 || g.db.isOld() {
 		t.Error("20 MB of them are still here after a restart, or the folder seems old without them")
 	}
 }

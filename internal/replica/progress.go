@@ -79,7 +79,7 @@ func (g *gauge) left() time.Duration {
 }
 
 func (r *Replica) backlogs() (toSend, toFetch int) {
-	return r.db.log.Unanswered(), max(int(r.horizon()-r.db.head())-r.db.log.Ahead(), 0)
+	return r.db.log.Unanswered() + r.db.log.ParkedCount(), max(int(r.horizon()-r.db.head())-r.db.log.Ahead(), 0)
 }
 
 // An owedLog leaves out the writes that a site can't count on to commit while it is in touch. Another site's

@@ -50,7 +50,7 @@ var somePrimaryKey = must(somePrimary.Voter(somePrimary.Certificates())).ID
 
 // commitAll returns the new blocks as a camp would get them.
 func (p *testPrimary) commitAll() (blocks []bayou.Block) {
-	for p.Uncommitted() > 0 {
+	for p.draft.Untaken() > 0 {
 		for b, err := range p.draft.Take(beforeAllSlots).Execute() {
 			for _, e := range b.Entries {
 				p.results = append(p.results, e.Result)

@@ -234,15 +234,6 @@ func (r Reporter) ServerAddrs() []string {
 // Roster returns the newest that the replica has heard of.
 func (r Reporter) Roster() commit.Roster { return r.members.roster }
 
-// Bogus reports whether the named write is another replica's, and follows nothing that was ever
-// committed. It takes no laptop's word that there are no more commits.
-func (r Reporter) Bogus(n bayou.Name) bool {
-	w, parent := r.db.log.SetAside(n), r.router.Parent()
-	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
-	dropped := r.db.log.Lacks(n)
-	return sure && (dropped || w != nil && !r.db.acceptedHere(w))
-}
-
 // Whole fails with a BehindError unless the data folder is fit to be backed up. A file of one that
 // is old or empty would take the place of a good one, just when that is needed.
 func (r Reporter) Whole() error {

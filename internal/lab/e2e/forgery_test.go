@@ -87,8 +87,8 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 	writes, id := beside(&afterGap)
 	thief.link(neighbour, writes)
 	l.awaitWrite(neighbour, id)
+	l.awaitTentative(neighbour, 0) // a parked write would be counted until it had a result
 	l.expectNoWrite(neighbour, "forged:1", "a parked forgery")
-	l.awaitTentative(neighbour, 0) // a parked write would be counted for half a minute
 
 	writes, _ = beside(forgeries["higher rights"])
 	file := l.carriedBy(thief.id, thief.hello(), origin.NewSender(thief.keys, wire.Laptop, wire.Laptop).Prove(writes))

@@ -353,6 +353,9 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return err
 	}
 	name, at := got.Name, time.Unix(int64(logged.At), 0)
+	if l.writes[name] == nil {
+		l.recordCopied(got, request)
+	}
 	l.chooseTwin(got, request, at)
 	c, w := l.head()+1, l.writes[name]
 	if w != nil && request.Body == "" {

@@ -1,16 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/wire"
 )
 
 // An honest replica sends its writes again in a new stream if an earlier one of their stream is gone: with its
 // history, or with the log of a voter that has been restored. The copies are promised what their originals were.
-// A voter does the same for the writes of others that it has set aside, and those may be a thief's.
+// The primary decides copies of any parked writes, and those may be a thief's.
 
 // recordResent enters such copies in the ledger. Any other write that no client has made stays unknown, and so is a violation.
 func (p *process) recordResent() {
@@ -24,38 +24,60 @@ func (p *process) recordResent() {
 				continue
 			}
 			if original := p.originalOf(w); original != nil {
-				again := *original
-				again.Write, again.after, again.commit, again.resentAs = w, nil, 0, nil
-				l.writes[w.Name], original.resentAs = &again, append(original.resentAs, w.Name)
-				l.noteCopy(w)
-				p.world.tally["writes sent again"]++
-			} else if p.repeatsStolen(w) {
-				l.acceptStolen(w)
-				p.world.tally["a thief's writes sent again"]++
+				l.acceptAgain(original, w)
 			}
 		}
 	}
 }
 
-// originalOf returns the honest write that w repeats, or nil. It must be this replica's, unless that is a voter.
+// originalOf returns the honest write that w repeats, or nil. It must be this replica's.
 func (p *process) originalOf(w *bayou.Write) *accepted {
 	l := p.world.ledger
 	for _, name := range l.honest(l.copies[w.ID+" "+booking.AuthorOf(w.Body).Name]) {
 		a := l.writes[name]
 		taken := slices.ContainsFunc(a.resentAs, func(n bayou.Name) bool { return n.Stream == w.Stream })
-		if (a.key == p.machine.key || p.machine.role == wire.Voter) && !taken && booking.Resent(a.Write) == w.Body {
+		if a.key == p.machine.key && !taken && booking.Resent(a.Write) == w.Body {
 			return a
 		}
 	}
 	return nil
 }
 
-// repeatsStolen reports whether w is a voter's copy of a write that the thief has signed.
-func (p *process) repeatsStolen(w *bayou.Write) bool {
-	l := p.world.ledger
-	return p.machine.role == wire.Voter && slices.ContainsFunc(l.copies[w.ID+" "+booking.AuthorOf(w.Body).Name], func(n bayou.Name) bool {
-		return slices.ContainsFunc(l.twins[n], func(twin *accepted) bool { return twin.ID == w.ID && booking.Resent(twin.Write) == w.Body })
+func (l *ledger) acceptAgain(original *accepted, w *bayou.Write) {
+	again := *original
+	again.Write, again.after, again.commit, again.resentAs = w, nil, 0, nil
+	l.writes[w.Name], original.resentAs = &again, append(original.resentAs, w.Name)
+	l.noteCopy(w)
+	l.tally["writes sent again"]++
+}
+
+// recordCopied enters a commit that the primary has copied from a write of the matching stream.
+func (l *ledger) recordCopied(got *bayou.Entry, request bayou.Request) {
+	stream := bayou.CopiesOf(got.Stream)
+	var originals []*accepted
+	for name, a := range l.writes {
+		if name.Stream == stream && name.Seq > 1 && l.stolen[stream] {
+			originals = append(originals, l.twins[name]...)
+		} else if name.Stream == stream && name.Seq > 1 {
+			originals = append(originals, a)
+		}
+	}
+	slices.SortStableFunc(originals, func(a, b *accepted) int {
+		return cmp.Or(cmp.Compare(len(a.resentAs), len(b.resentAs)), cmp.Compare(a.Seq, b.Seq))
 	})
+	for _, a := range originals {
+		w := &bayou.Write{Name: got.Name, Stamp: a.Stamp, ID: a.ID, Body: booking.Resent(a.Write)}
+		switch {
+		case w.ID != got.ID || request.Body != "" && w.Body != request.Body:
+		case l.stolen[stream]:
+			l.acceptStolen(w)
+			l.tally["a thief's writes that the primary copied"]++
+		default:
+			l.acceptAgain(a, w)
+			l.tally["honest writes that the primary copied"]++
+			return
+		}
+	}
 }
 
 // survives reports whether a place has a write, or a copy of it that was sent again.

@@ -37,7 +37,7 @@ type thief struct {
 
 const (
 	heardMax = 64
-	// thiefSettleMax adds the delays that he may cause: he and another laptop are each backed off, and a parked write is set aside.
+	// thiefSettleMax adds the delays that he may cause: he and another laptop are each backed off, with some time to spare.
 	thiefSettleMax = settleMax + 70*time.Second
 )
 

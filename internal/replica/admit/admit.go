@@ -28,7 +28,7 @@ type Limits struct {
 
 // Log is where the writes go.
 type Log interface {
-	IsCommitted(bayou.Name) bool
+	Settled(bayou.Name) bool // it has committed, or a copy of it has
 	Held(bayou.Stream) uint64
 }
 
@@ -211,10 +211,10 @@ func (s *Scheduler[K]) Review(slack time.Duration, sated bool) {
 		switch age := now - l.at - slack; {
 		case l.last == bayou.Name{}:
 			over = age >= keptFor
-		case s.log.IsCommitted(l.last):
+		case s.log.Settled(l.last):
 			s.resize(l.writes, wanted && age <= s.Delay)
 			s.newest, s.movedAt, over = max(s.newest, l.at), now, true
-		default: // a write that is parked may never commit
+		default: // a primary of release 0.4.0 leaves a parked write for half a minute, or for good
 			over = age >= lotMemory || age >= Patience && s.log.Held(l.last.Stream) < l.last.Seq
 		}
 		if l.from.stuck = false; over {

@@ -43,8 +43,8 @@ func newPlant(perSecond int, takes time.Duration) *plant {
 	return p
 }
 
-func (p *plant) IsCommitted(n bayou.Name) bool { return p.committed[n.Stream] >= n.Seq }
-func (p *plant) Held(s bayou.Stream) uint64    { return p.held[s] }
+func (p *plant) Settled(n bayou.Name) bool  { return p.committed[n.Stream] >= n.Seq }
+func (p *plant) Held(s bayou.Stream) uint64 { return p.held[s] }
 
 // send queues one message in parts.
 func (p *plant) send(from bayou.Stream, writes, weight int) {
