@@ -98,8 +98,16 @@ func (x *edit) precedes(y *edit) bool {
 		return x.counter < y.counter
 	}
 	return slices.ContainsFunc(x.lines, func(a client.Line) bool {
-		return slices.ContainsFunc(y.lines, func(b client.Line) bool { return a.Line == b.Line && a.Epoch < b.Epoch })
+		return slices.ContainsFunc(y.lines, func(b client.Line) bool { return a.Line == b.Line && a.Epoch < b.Epoch && a.Epoch < firstPlace })
 	})
+}
+
+// A write that was sent again has a line that names its first stream. The epoch is its number there, plus firstPlace.
+const firstPlace = 1 << 61
+
+// cameAfter reports whether an edit was sent again, and first followed a place in that stream.
+func (y *edit) cameAfter(p client.Position) bool {
+	return slices.ContainsFunc(y.lines, func(l client.Line) bool { return l.Line == p.Stream && l.Epoch > firstPlace+p.Seq })
 }
 
 func (m *Model) noteEdit(about subject, e *client.Entry, set parts) {
@@ -113,7 +121,7 @@ func (m *Model) overtaken(about subject, e *client.Entry, asked parts) (lost par
 	x, later := m.editOf(e), m.edits[about]
 	anyLine := m.FromResults && e.Lines == nil && e.Result.Cause == client.Superseded
 	for i := range later {
-		if y := &later[i]; x.precedes(y) || anyLine && y.client != x.client && y.lines != nil {
+		if y := &later[i]; x.precedes(y) || y.cameAfter(e.Position) || anyLine && y.client != x.client && y.lines != nil {
 			lost |= y.set&^releasedPart | releasedPart.when(y.set&slotsPart != 0) | shortenedPart.when(y.set&releasedPart != 0)
 		}
 	}
