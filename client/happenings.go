@@ -30,11 +30,11 @@ type Happening struct {
 	Rewrite  bool      `json:"rewrite,omitzero" doc:"The write also corrects time that is over, so a cancel erases it. It is known where reason is."`
 }
 
-// HappeningsPage is a part of what has happened since some time. The last page also has all that is still tentative.
+// HappeningsPage is a part of what has happened since some time. The last pages have what is still tentative.
 type HappeningsPage struct {
 	Happenings []Happening `json:"happenings"`
 	Commit     uint64      `json:"commit" doc:"How far the log has been read. To hear of more, give it as after, and drop the happenings that are tentative or have a later commit."`
-	Next       uint64      `json:"next,omitzero" doc:"A page may be short, or empty, and still have one."`
+	Next       uint64      `json:"next,omitzero" doc:"Give it as after for the next page. A page may be short, or empty, and still have one."`
 }
 
 // A HistoryFilter selects happenings by what the booking had before or after. What is left zero matches anything.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -158,7 +159,9 @@ func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, 
 	var free []string
 	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags, Where: like.Where}
 	for r, err := range d.Available(ctx, search, c.view(), client.PageSize(shown)) {
-		if err != nil {
+		if p, refused := errors.AsType[*client.Problem](err); refused && p.Field == "where" { // one crew's condition must not hide the other requests
+			return "unknown, since its condition is too costly", nil
+		} else if err != nil {
 			return "", err
 		} else if free = append(free, fmt.Sprintf("%s (%.0f km)", r.ID, r.DistanceKM)); len(free) == shown {
 			break

@@ -14,7 +14,6 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
-	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/state/register"
 	"emberline/internal/trust"
@@ -72,11 +71,10 @@ func (rd *reader) listWarnings(c *call) (any, error) {
 	if kind != "" && kind != warn.TooFar && kind != warn.OverLimit {
 		q.refuse(warningKindParam)
 	}
-	var all []warn.Warning
-	err := rd.readDuring(c, window, func(view state.Reader) { all = warn.All(view, window) })
-	all = slices.DeleteFunc(all, func(w warn.Warning) bool { return kind != "" && w.Kind != kind })
-	page, _ := cut(all, limit)
-	return &client.Warnings{Warnings: warningsOf(page), More: len(all) - len(page)}, err
+	var page []warn.Warning
+	var more int
+	err := rd.readDuring(c, window, func(view state.Reader) { page, more = warn.First(view, window, kind, limit) })
+	return &client.Warnings{Warnings: warningsOf(page), More: more}, err
 }
 
 func warningsOf(found []warn.Warning) (sent []client.Warning) {
@@ -93,7 +91,7 @@ func warningsOf(found []warn.Warning) (sent []client.Warning) {
 	return sent
 }
 
-// A warner adds warnings to the answers to single writes. That takes another turn at the node's lock, so while
+// A warner adds warnings to the answers to single writes. That needs the view to be up to date, so while
 // nothing is registered it looks only now and then.
 type warner struct {
 	idleSince atomic.Pointer[time.Time] // when it last found nothing registered
@@ -104,34 +102,23 @@ const warnerRest = time.Second
 // wake is for when something has been registered through this replica.
 func (wa *warner) wake() { wa.idleSince.Store(nil) }
 
-// add waits for nothing, and leaves the warnings out if the replica can't be read: the write is stored in any case.
-func (wa *warner) add(n *node.Node, r *client.Result) {
-	if since := wa.idleSince.Load(); r.Outcome != client.Booked && len(r.Steps) == 0 || since != nil && time.Since(*since) < warnerRest {
-		return
+// glance returns one that files the warnings about a result and its steps under their ids, or nil while the warner rests.
+// Those that it can't find in one turn at the lock are left out: the write is stored in any case.
+func (wa *warner) glance(found map[string][]warn.Warning) node.Glance {
+	if since := wa.idleSince.Load(); since != nil && time.Since(*since) < warnerRest {
+		return nil
 	}
-	view := replica.Tentative
-	if r.State == client.Committed {
-		view = replica.Committed
-	}
-	_ = n.Read(noWait, new(session.Session), view, func(view state.Reader) {
+	return func(view state.Reader, r *replica.Result) {
 		if len(view.Incidents())+len(view.Limits()) == 0 {
 			wa.idleSince.Store(new(time.Now()))
 			return
 		}
-		r.Warnings = warningsOf(warn.OfBooking(view, cmp.Or(r.Booking, r.ID)))
-		for i, step := range r.Steps {
-			if step.Outcome == client.Booked {
-				r.Steps[i].Warnings = warningsOf(warn.OfBooking(view, cmp.Or(step.Booking, step.ID)))
+		for _, r := range append([]replica.Result{*r}, r.Steps...) {
+			if r.Outcome == schema.Booked && !r.Pending {
+				found[r.ID] = warn.OfBooking(view, cmp.Or(r.Booking, r.ID))
 			}
 		}
-	})
-}
-
-func priorityOf(view state.Reader, incident string) int32 {
-	if i := view.Incident(incident); i != nil {
-		return int32(i.Priority)
 	}
-	return 0
 }
 
 func incidentOf(op *client.PutIncident) (i *register.Incident, p *client.Problem) {

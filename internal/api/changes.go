@@ -124,7 +124,7 @@ func (rd *reader) listChanges(c *call) (any, error) {
 				sent.SlotsOut = slotsOut(view, slotsAsStored(sent.Now), now)
 			}
 			if filter.ByPriority {
-				sent.Priority = priorityOf(view, sent.Incident)
+				sent.Priority = int32(change.Priority)
 			}
 			view.Spend(workPerChange)
 		}
@@ -132,7 +132,7 @@ func (rd *reader) listChanges(c *call) (any, error) {
 	return page, err
 }
 
-// workPerChange is what it takes to spell one out, in the units of a state.Meter.
+// workPerChange is what it takes to give one its mark, in the units of a state.Meter.
 const workPerChange = 10
 
 func (rd *reader) clock() time.Time {

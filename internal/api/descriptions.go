@@ -13,7 +13,7 @@ var descriptions = map[string]string{
 	"GET /v1/outages": "The booked slots whose `resource` is out of service within the window, acknowledged or not, each as in a timeline. " +
 		"`limit` counts the resources that a page looks at, so a page may be empty and still have a `next`.",
 	"GET /v1/availability": "`{\"resources\": […]}` that are in service, free, within their duty limits and not on hold for another site, nearest first, each with `distance_km`. " +
-		"`tags` are separated by commas, and must all be present.",
+		"`tags` are separated by commas, and must all be present. A `where` that would take about half a second to test on the units within reach gets 400.",
 	"GET /v1/bookings": "With `since`, this is a feed for a mirror: each booking that a later commit has changed, once, with its note and whatever its status. " +
 		"It has only what is committed, and takes no filter. Store the answer's `commit` and give it as the next `since`, at any replica. " +
 		"While there is a `next`, more can be had at once, even after a short or empty page. " +

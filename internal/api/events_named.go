@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -42,6 +44,8 @@ const (
 	// lookGapMin is long, because each look reads everything that is named.
 	lookGapMin = 100 * time.Millisecond
 	lookGapMax = client.KeepAlive
+	// busyGap is the pause after a look that has found the queue of long reads full.
+	busyGap = time.Second
 	// readCost is about what a read costs the node, beside what it looks at.
 	readCost = 5 * time.Microsecond
 	// pollShare is the time that must pass for each unit of time that such looks hold the node's lock.
@@ -92,30 +96,55 @@ func (f *namedFeed) wait(ctx context.Context, deadline time.Time) {
 	}
 }
 
-func (f *namedFeed) step(_ context.Context, out *stream) (more bool, err error) {
+func (f *namedFeed) step(ctx context.Context, out *stream) (more bool, err error) {
 	if time.Until(f.lookAt) <= 0 {
 		f.watcher.turn.Lock()
 		f.lookAt, f.moved = time.Now().Add(lookGapMax), f.node.Moved() // taken first, so that nothing slips in before the wait
 		f.watcher.turn.Unlock()
-		if err := f.look(out); err != nil && !isBehind(err) {
+		if err := f.look(ctx, out); err == node.ErrBusy {
+			f.lookAt, f.moved = time.Now().Add(busyGap), nil
+		} else if err != nil && !isBehind(err) {
 			return false, err
 		} else if err == nil && f.owner != nil && !f.stale && len(f.writes)+len(f.bookings) == 0 {
 			f.moved = nil
 		}
 	}
+	return false, f.sendStatus(out)
+}
+
+// sendStatus does so if that is due.
+func (f *namedFeed) sendStatus(out *stream) error {
 	if !f.sendsStatus || time.Until(f.statusAt) > 0 {
-		return false, nil
+		return nil
 	}
 	f.statusAt = time.Now().Add(statusEvery)
 	status, err := f.status.get()
 	if err != nil {
-		return false, err
+		return err
 	}
-	return false, out.add(client.EventStatus, status)
+	return out.add(client.EventStatus, status)
+}
+
+// keepTalking sends the status and the keep-alives from another goroutine, until stop is called.
+func (f *namedFeed) keepTalking(out *stream) (stop func() error) {
+	stopped, ended := make(chan struct{}), make(chan error, 1)
+	go func() {
+		var err error
+		defer func() { ended <- err }()
+		for ticks := time.Tick(statusEvery / 4); err == nil; {
+			select {
+			case <-ticks:
+				err = cmp.Or(f.sendStatus(out), out.flush(), out.keepAlive())
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() error { close(stopped); return <-ended }
 }
 
 // look sends results before bookings, so that the last word on a booking is how it stands now.
-func (f *namedFeed) look(out *stream) error {
+func (f *namedFeed) look(ctx context.Context, out *stream) error {
 	var news uint64
 	if f.cost = readCost * time.Duration(1+len(f.writes)); f.owner != nil {
 		news = f.owner.news.Load()
@@ -127,7 +156,7 @@ func (f *namedFeed) look(out *stream) error {
 		}
 	}
 	f.writes = slices.DeleteFunc(f.writes, func(id string) bool { return f.sentResults[id].State == client.Committed })
-	changed, err := f.read()
+	changed, err := f.read(ctx, out)
 	if err != nil {
 		return err
 	}
@@ -144,7 +173,7 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 	if f.sentResults[id].State == client.Committed {
 		return nil
 	}
-	record, err := f.node.ResultFor(noWait, &f.session, f.view, id, f.by)
+	record, err := f.node.ResultFor(noWait(context.Background()), &f.session, f.view, id, f.by)
 	if errors.Is(err, replica.ErrUnknown) || errors.Is(err, replica.ErrArchived) || isBehind(err) { // which must not hold up the others
 		return nil
 	}
@@ -159,22 +188,35 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 }
 
 // read returns the named bookings that differ from what was sent, and lets the watch look.
-func (f *namedFeed) read() (changed []client.Booking, err error) {
+func (f *namedFeed) read(ctx context.Context, out *stream) (changed []client.Booking, err error) {
+	endTurn, stopTalking := func() {}, func() error { return nil }
 	if f.owner != nil || !f.watch.changes { // a list of many owners' changes may be long, and the pollBudget spaces those out
 		f.watcher.turn.Lock()
-		defer f.watcher.turn.Unlock()
+		endTurn = sync.OnceFunc(f.watcher.turn.Unlock)
 	}
-	err = f.node.Read(noWait, &f.session, f.view, func(view state.Reader) {
+	ctx, budget := f.node.WithBudget(ctx)
+	budget.BeforeWaiting = func() { endTurn(); stopTalking = f.keepTalking(out) } // a long look holds up no other stream, nor this one's signs of life
+	defer func() {
+		endTurn()
+		budget.End()
+		err = cmp.Or(stopTalking(), err)
+	}()
+	stands := make([]client.Booking, len(f.bookings))
+	err = f.node.Read(noWait(ctx), &f.session, f.view, func(view state.Reader) {
 		began, now := time.Now(), f.reads.now()
-		for _, id := range f.bookings {
-			if b, found := bookingOf(view, id, now); !found {
-				delete(f.sentBookings, id)
-			} else if !reflect.DeepEqual(b, f.sentBookings[id]) {
-				f.sentBookings[id], changed = b, append(changed, b)
-			}
+		for i, id := range f.bookings {
+			b, _ := view.Booking(id)
+			stands[i] = standingOf(view, b, now)
 		}
 		f.watch.look(view, now)
 		f.cost += f.meter.charge(time.Since(began))
 	})
+	for i := 0; i < len(stands) && err == nil; i++ {
+		if id, b := f.bookings[i], stands[i]; b.ID == "" {
+			delete(f.sentBookings, id)
+		} else if !reflect.DeepEqual(b, f.sentBookings[id]) {
+			f.sentBookings[id], changed = b, append(changed, b)
+		}
+	}
 	return changed, err
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -120,7 +121,7 @@ func (w *watcher) round(all []*subscription, view replica.View, activity *watche
 	for i, s := range all {
 		owners[i] = s.owner
 	}
-	err := w.node.Read(noWait, new(session.Session), view, func(r state.Reader) {
+	err := w.node.Read(noWait(context.Background()), new(session.Session), view, func(r state.Reader) {
 		began := time.Now()
 		activity.Activity = r.Activity(owners, activity.Activity)
 		cost = activity.meter.charge(time.Since(began))

@@ -73,7 +73,6 @@ func mapUnits(view state.Reader, now schema.Minute) (units []mappedUnit) {
 	present := schema.Window{Start: now, End: now + 1}
 	for some := view.Resources("", unitsAtOnce); len(some) > 0; some = view.Resources(some[len(some)-1].ID, unitsAtOnce) {
 		for _, r := range some {
-			view.Spend(workPerUnit)
 			u := mappedUnit{look{id: r.ID, kind: r.Kind, attributes: r.Attributes, sighting: sighting{r.At, view.Sighted(r.ID)}}, r.Tags}
 			u.inService = view.Obstacle(r.ID, present, "") != schema.CauseOutOfService
 			for _, claim := range view.Claims(r.ID, present, 1) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -42,11 +43,11 @@ func (l *sessionLog) Log(after bayou.CSN, limit int) ([]replica.Record, error) {
 	return records, err
 }
 
-func (l *sessionLog) Waiting() ([]replica.Record, bayou.CSN, error) {
+func (l *sessionLog) Waiting(visit func([]replica.WaitingWrite, bayou.CSN) bool) error {
 	if l.view == replica.Committed {
-		return nil, 0, nil
+		return nil
 	}
-	return l.node.Waiting(l.ctx, l.session)
+	return l.node.Waiting(l.ctx, l.session, visit)
 }
 
 // workPerHistory is about what it takes to find a booking's commits, in the units of a state.Meter.
@@ -89,17 +90,19 @@ func (rd *reader) listHappenings(c *call) (any, error) {
 			from, err = handover.LastBefore(source, q.Since, floor, head)
 		}
 		if err == nil {
-			found, err = handover.Read(source, q, from, limit)
+			for again := true; again; again = err == node.ErrViewMoved && ctx.Err() == nil {
+				found, err = handover.Read(source, q, handover.Cursor(from), limit)
+			}
 		}
 		if floor != 0 && (from == floor || found.Unsure) {
 			c.w.Header().Set(client.ForgottenHeader, closed.Time().Format(time.RFC3339))
 		}
 		return err
 	})
-	page := &client.HappeningsPage{Commit: uint64(found.Through)}
-	if found.More {
-		page.Next = page.Commit
+	if err == handover.ErrOutdated {
+		return nil, problem(http.StatusGone, "after", err.Error(), "drop the happenings that are tentative, and read on after the commit of that page")
 	}
+	page := &client.HappeningsPage{Commit: uint64(found.Through), Next: uint64(found.Next)}
 	for i := range found.Items {
 		page.Happenings = append(page.Happenings, happeningOf(&found.Items[i]))
 	}

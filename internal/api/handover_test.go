@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,24 +90,29 @@ func TestAHandoverHasOverridesAndErasures(t *testing.T) {
 // A midReturn has no log yet, and some writes in its view.
 type midReturn struct {
 	*sessionLog
-	waiting []replica.Record
+	waiting []replica.WaitingWrite
 }
 
-func (m midReturn) Log(bayou.CSN, int) ([]replica.Record, error)  { return nil, nil }
-func (m midReturn) Waiting() ([]replica.Record, bayou.CSN, error) { return m.waiting, 0, nil }
+func (m midReturn) Log(bayou.CSN, int) ([]replica.Record, error) { return nil, nil }
+
+func (m midReturn) Waiting(visit func([]replica.WaitingWrite, bayou.CSN) bool) error {
+	visit(m.waiting, 0)
+	return nil
+}
 
 func TestAHandoverListsOnceAResultThatCameAheadOfTheLog(t *testing.T) {
 	s := newVoter(t)
 	s.commit(book("a:1", "T-1", 1, 2), book("a:2", "T-2", 1, 2))
 	given := session.Session{Early: session.Early{Commit: 100, Writes: []bayou.Name{{Stream: 1, Seq: 1}}}}
-	log := &sessionLog{ctx: noWait, node: s.server.reads.node, session: &given}
+	log := &sessionLog{ctx: noWait(t.Context()), node: s.server.reads.node, session: &given}
 	records := must(log.Log(3, 2))
 	same(t, given.Commit, 5)
 
-	tentative := records[0]
-	tentative.Commit = 0
+	early := func(r replica.Record) replica.WaitingWrite {
+		return replica.WaitingWrite{Entry: bayou.Entry{Name: r.Name, ID: r.ID, Result: r.Row()}, Commit: r.Commit}
+	}
 	var listed []string
-	for _, item := range must(handover.Read(midReturn{log, []replica.Record{tentative, records[1], records[0]}}, handover.Query{}, 0, 10)).Items {
+	for _, item := range must(handover.Read(midReturn{log, []replica.WaitingWrite{early(records[0]), early(records[1]), early(records[0])}}, handover.Query{}, 0, 10)).Items {
 		listed = append(listed, fmt.Sprint(item.ID, " at ", item.Commit))
 	}
 	same(t, listed, []string{"a:1 at 4", "a:2 at 5"})
@@ -189,4 +195,39 @@ func BenchmarkAfterAReturn(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAHandoverPagesABacklog(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	office.commit(numbered("a:1", "T-3", 1, 2, "ana", "Pine", ""))
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	must(office.At(camp.url).Booking(ctx, "a:1", client.Timeout(20*time.Second)))
+	office.stop()
+	away := node.Config{Dir: t.TempDir(), Wall: func() time.Time { return time.Now().Add(-time.Hour) }}
+	laptop := c.start("laptop", "laptop", away)
+	must(laptop.Submit(ctx, book("earlier:1", "T-3", 5, 6)))
+	laptop.stop()
+
+	writes, all := []client.Write{numbered("b:0", "T-1", 0, 1, "ana", "Pine", "")}, []string{"c a:1 booked []>[T-3]", "t b:0 booked []>[T-1]"}
+	for n := 1; n < 7000; n++ {
+		writes, all = append(writes, book(fmt.Sprint("b:", n), "T-1", n, n+1)), append(all, fmt.Sprintf("t b:%d booked []>[T-1]", n))
+	}
+	writes = append(writes, client.Write{Amend: &client.Amend{Booking: "b:0", Incident: new("Oak"), Needs: book("", "T-2", 0, 1).Book.Needs}}, client.Write{Cancel: &client.Cancel{Booking: "a:1"}})
+	all = append(all, "t b:0 amended [T-1]>[T-2]", "t a:1 cancelled [T-3]>[]")
+	must(camp.SubmitBatch(ctx, writes))
+	since := time.Unix(1, 0)
+	same(t, camp.happened(since, client.HistoryFilter{}, client.PageSize(10)), all)
+	same(t, camp.happened(since, client.HistoryFilter{Incident: "pine"}), slices.Concat(all[:2], all[len(all)-2:]))
+
+	var page client.HappeningsPage
+	const first = "GET /v1/history?since=2000-01-01T00:00:00Z&limit=10"
+	same(t, json.Unmarshal([]byte(camp.raw(first, "").text), &page), nil)
+	same(t, []any{len(page.Happenings), page.Commit, page.Next != 0 && page.Next < 1<<53}, []any{1001, 4, true})
+
+	// A write that takes an earlier place would have the next page repeat one.
+	away.Join = []string{camp.peer}
+	c.start("laptop", "laptop", away)
+	must(laptop.At(camp.url).Booking(ctx, "earlier:1", client.Timeout(20*time.Second)))
+	camp.raw(fmt.Sprint(first, "&after=", page.Next), "").want(t, 410, "after")
 }

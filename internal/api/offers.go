@@ -14,7 +14,6 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/state/paging"
-	"emberline/internal/state/register"
 	"emberline/internal/trust"
 )
 
@@ -66,6 +65,7 @@ func (rd *reader) offersCallOf(c *call) offersCall {
 // requests returns the first of those that the call selects, and whether there are more.
 func (a *offersCall) requests(view state.Reader) (found []state.Unfilled, more bool) {
 	passesOver := func(u state.Unfilled) bool {
+		view.Spend(1 + fold.Cost(u.Request, u.Incident))
 		return a.request != "" && u.Booking != a.request && schema.NumberKey(u.Request) != schema.NumberKey(a.request) ||
 			a.incidentPart != "" && !strings.Contains(fold.Key(u.Incident), a.incidentPart)
 	}
@@ -73,7 +73,10 @@ func (a *offersCall) requests(view state.Reader) (found []state.Unfilled, more b
 	for next != nil && len(found) < offersMax {
 		var page []state.Unfilled
 		page, next = view.Unfilled(a.filter, a.terms.Now, *next, offersMax)
-		found = append(found, slices.DeleteFunc(page, passesOver)...)
+		if a.request != "" || a.incidentPart != "" {
+			page = slices.DeleteFunc(page, passesOver)
+		}
+		found = append(found, page...)
 	}
 	return found[:min(len(found), offersMax)], next != nil || len(found) > offersMax
 }
@@ -84,16 +87,14 @@ func (rd *reader) listOffers(c *call) (any, error) {
 	var requests []state.Unfilled
 	var mayBeFilledBy [][]client.Booking
 	var stock *fill.Stock
-	var incidents []*register.Incident // of each request
-	var noted []string                 // for each of the first requests, while they are urgent: the write that has its note
+	var noted []string // for each of the first requests, while they are urgent: the write that has its note
 	// A request that may have its unit already gets an offer only if it is asked for by name.
 	inDoubt := func(i int) bool { return len(mayBeFilledBy[i]) > 0 && asked.request == "" }
 	err := rd.read(c, func(view state.Reader) {
 		requests, answer.More = asked.requests(view)
-		mayBeFilledBy, incidents = make([][]client.Booking, len(requests)), make([]*register.Incident, len(requests))
+		mayBeFilledBy = make([][]client.Booking, len(requests))
 		doubles, open := view.Doubles(asked.filter.Owner, asked.terms.Now), make([]*state.Unfilled, len(requests))
 		for i := range requests {
-			incidents[i] = view.Incident(requests[i].Incident)
 			if mayBeFilledBy[i], open[i] = bookingsNamed(view, doubles.MayFill(&requests[i]), asked.terms.Now), &requests[i]; inDoubt(i) {
 				open[i] = new(state.Unfilled)
 			}
@@ -115,12 +116,12 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		}
 		if *count++; *count <= asked.most {
 			offer := offerOf(&requests[i], &offers[i], c.caller.Name)
-			placeSearches(&offer.Unfilled, incidents[i])
+			placeSearches(&offer.Unfilled, requests[i].Registered)
 			if d := offers[i].Divert; d != nil && c.oversees() {
 				offer.Divert = rd.diversionOf(c, &requests[i], d)
 			}
 			if offer.MayBeFilledBy = mayBeFilledBy[i]; i < len(noted) {
-				record, _ := rd.node.Result(noWait, &c.session, c.query.view, noted[i]) // the offer is worth having without it
+				record, _ := rd.node.Result(noWait(c.r.Context()), &c.session, c.query.view, noted[i]) // the offer is worth having without it
 				offer.Note = record.Note
 			}
 			answer.Offers = append(answer.Offers, offer)

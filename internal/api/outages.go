@@ -27,8 +27,9 @@ func (rd *reader) listOutages(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid("after", "is no cursor of this list", "give the next of the last page")
 	}
-	page := client.OutagesPage{Outages: []client.Outage{}}
+	var page client.OutagesPage
 	err = rd.readDuring(c, window, func(view state.Reader) {
+		page = client.OutagesPage{Outages: []client.Outage{}}
 		resources := view.Resources(after, limit+1)
 		if begun, _, known := view.Resource(after); known && schema.Minute(from) < window.End {
 			resources = slices.Insert(resources, 0, begun)
@@ -55,6 +56,9 @@ func (rd *reader) listOutages(c *call) (any, error) {
 	return &page, err
 }
 
+// outagesPerWork is how many are passed over in one unit of a state.Meter.
+const outagesPerWork = 16
+
 // claimsHit returns the claims that a resource can't serve at some time within a window. It looks at the
 // first of those in the unread part of that, and returns the minute from which it has not.
 func claimsHit(view state.Reader, r schema.Resource, during, unread schema.Window) (hit []state.Claim, rest schema.Minute) {
@@ -67,6 +71,7 @@ func claimsHit(view state.Reader, r schema.Resource, during, unread schema.Windo
 		rest = claims[limitMax-1].End
 	}
 	return slices.DeleteFunc(claims, func(claim state.Claim) bool {
+		view.Spend(len(outages) / outagesPerWork)
 		return r.InService && !slices.ContainsFunc(outages, func(w *schema.ServiceWindow) bool { return w.Overlaps(during) && w.Overlaps(claim.Window) })
 	}), rest
 }

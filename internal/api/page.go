@@ -33,6 +33,7 @@ func (rd *reader) getTimeline(c *call) (any, error) {
 	window := c.query.window(fromParam, toParam)
 	var timeline client.Timeline
 	err := rd.readDuring(c, window, func(view state.Reader) {
+		timeline.Rows = nil
 		for _, id := range ids {
 			id = c.query.resource(view, resourcesParam, id)
 			if r, _, found := view.Resource(id); found {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -19,6 +20,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/schema/geo"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )
@@ -54,8 +56,6 @@ const (
 	moveMetresDefault = 5000 // see mattersBeside
 
 	positionsBytesMax = 4 << 20
-	// workPerUnit is what it takes to look one up, in the units of a state.Meter.
-	workPerUnit = 10
 )
 
 var (
@@ -116,37 +116,56 @@ func (t *tracker) postPositions(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var answer client.Reported
-	var latest map[string]sighting
-	var far []string
-	err = t.reads.read(c, func(view state.Reader) {
-		answer, latest, far = client.Reported{}, map[string]sighting{}, nil
-		for i, s := range seen {
-			view.Spend(workPerUnit)
-			id, twins := view.Spelling(names[i])
-			if _, _, known := view.Resource(id); !known || twins != nil {
-				answer.Unknown = append(answer.Unknown, names[i])
-			} else if s.place == (geo.Point{}) {
-				answer.NoFix = append(answer.NoFix, names[i])
-			} else if s.at >= latest[id].at {
-				latest[id] = s
-			}
-		}
-		for id, s := range latest {
-			view.Spend(workPerUnit)
-			if unit, _, _ := view.Resource(id); s.mattersBeside(sighting{unit.At, view.Sighted(id)}, least) {
-				far = append(far, id)
-			}
-		}
-	})
+	ids, recorded, err := t.lookUp(c, names)
 	if err = cmp.Or(err, t.gate.recheck(c)); err != nil {
 		return nil, err
+	}
+	var answer client.Reported
+	latest := map[string]sighting{}
+	for i, s := range seen {
+		if ids[i] == "" {
+			answer.Unknown = append(answer.Unknown, names[i])
+		} else if s.place == (geo.Point{}) {
+			answer.NoFix = append(answer.NoFix, names[i])
+		} else if s.at >= latest[ids[i]].at {
+			latest[ids[i]] = s
+		}
+	}
+	var far []string
+	for id, s := range latest {
+		if s.mattersBeside(recorded[id], least) {
+			far = append(far, id)
+		}
 	}
 	slices.Sort(far)
 	if answer.Results, err = t.move(c, far, latest); err == nil {
 		t.note(latest)
 	}
 	return &answer, err
+}
+
+// lookUp returns the id of the unit that each name stands for, or "", and where those are recorded. A report is a write, so it waits behind no list.
+func (t *tracker) lookUp(c *call, names []string) (ids []string, recorded map[string]sighting, err error) {
+	if c.query.err != nil {
+		return nil, nil, c.query.err
+	}
+	ctx, cancel := c.patience()
+	defer cancel()
+	recorded = map[string]sighting{}
+	err = t.reads.inSession(ctx, c, func(ctx context.Context, s *session.Session) error {
+		return t.reads.node.ReadInTurns(ctx, s, c.query.view, func(view state.Reader) {
+			for len(ids) < len(names) {
+				id, twins := view.Spelling(names[len(ids)])
+				if unit, _, known := view.Resource(id); known && twins == nil {
+					recorded[id] = sighting{unit.At, view.Sighted(id)}
+				} else {
+					id = ""
+				}
+				ids = append(ids, id)
+			}
+		})
+	})
+	return ids, recorded, err
 }
 
 func (t *tracker) move(c *call, units []string, to map[string]sighting) ([]client.Result, error) {
@@ -168,7 +187,7 @@ func (t *tracker) move(c *call, units []string, to map[string]sighting) ([]clien
 	if err != nil {
 		return nil, err
 	}
-	return t.writes.submit(c, call, func(_ int, p *client.Problem) *client.Problem { return p })
+	return t.writes.submit(c, call, nil, func(_ int, p *client.Problem) *client.Problem { return p })
 }
 
 func (t *tracker) note(seen map[string]sighting) {

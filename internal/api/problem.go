@@ -82,6 +82,8 @@ func (s *Server) problemOf(r *http.Request, err error) *client.Problem {
 	case errors.Is(err, replica.ErrArchived):
 		return problem(http.StatusGone, "", "this replica has forgotten the seasons that are archived, and what you ask for may lie there",
 			"ask a voter; to follow the log here, start after the commit that /v1/status gives as floor")
+	case errors.Is(err, node.ErrBusy):
+		return problem(http.StatusServiceUnavailable, "", err.Error(), "try again, or at another replica, or narrow the list")
 	case errors.Is(err, replica.ErrDiskFull):
 		return problem(http.StatusInsufficientStorage, "", "the disk is full, and nothing was stored",
 			"write at another replica, or free some space on this one")

@@ -81,7 +81,7 @@ func (rd *reader) getWrite(c *call) (any, error) {
 		if c.query.view == replica.Tentative {
 			c.query.view = replica.Earliest
 		} else { // if it was a receipt that came, the session now has it, and the read waits for the log
-			_, _ = rd.node.Result(noWait, &c.session, replica.Earliest, id)
+			_, _ = rd.node.Result(noWait(ctx), &c.session, replica.Earliest, id)
 		}
 	}
 	record, err := rd.record(ctx, c, id)
@@ -157,26 +157,25 @@ func cut[T any](items []T, limit int) (page []T, more bool) {
 	return items[:min(limit, len(items))], len(items) > limit
 }
 
-// attributeBytesPerWork is how much of them is spelt out in one unit of a state.Meter.
-const attributeBytesPerWork = 16
-
 func (rd *reader) listResources(c *call) (any, error) {
 	after, limit, bare := c.query.text(afterParam), c.query.limit(), c.query.flag(bareParam)
 	var page client.FleetPage
+	var resources []schema.Resource
+	var more bool
 	err := rd.read(c, func(view state.Reader) {
-		resources, more := cut(view.Resources(after, limit+1), limit)
+		resources, more = cut(view.Resources(after, limit+1), limit)
 		page.Resources = make([]client.Listing, len(resources))
 		for i, r := range resources {
-			if bare {
-				r.Attributes = ""
-			}
+			r.Attributes = "" // every page reads the fleet, which is a brief read if they are spelt out afterwards
 			page.Resources[i] = listingOf(view, r)
-			view.Spend(len(r.Attributes) / attributeBytesPerWork)
-		}
-		if more {
-			page.Next = resources[limit-1].ID
 		}
 	})
+	for i := 0; i < len(resources) && err == nil && !bare; i++ {
+		page.Resources[i].Resource = resourceOf(resources[i])
+	}
+	if more {
+		page.Next = resources[limit-1].ID
+	}
 	return &page, err
 }
 
@@ -204,8 +203,8 @@ func (rd *reader) listClaims(c *call) (any, error) {
 	return &page, err
 }
 
-// workPerCondition is what it takes to test a resource, in the units of a state.Meter.
-const workPerCondition = 30
+// conditionWorkMax is what the condition of one search may cost. It is a few times a write's, since a list goes on after the first unit.
+const conditionWorkMax = 4 * booking.WorkMax
 
 func (rd *reader) listFree(c *call) (any, error) {
 	q := &c.query
@@ -226,16 +225,20 @@ func (rd *reader) listFree(c *call) (any, error) {
 
 	site, now := rd.node.Site(), rd.now()
 	var page client.NearbyPage
+	var screen condition.Screen
+	if q.err == nil {
+		screen.Start(where, conditionWorkMax)
+	}
 	err := rd.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Tags: tags, Near: &at, WithinM: metres, Window: window}
 		open := available(view, site, window)
 		fits := func(r *schema.Resource, distance geo.Distance) bool {
 			if !open(r, distance) {
 				return false
-			} else if where != "" {
-				view.Spend(workPerCondition)
 			}
-			return (where == "" || condition.Admits(where, r, distance)) && booking.LimitInWay(view, r.ID, window, now) == nil
+			admits, work := screen.Admits(r, distance)
+			view.Spend(work)
+			return admits && booking.LimitInWay(view, r.ID, window, now) == nil
 		}
 		free, more := cut(view.Free(search, fits, after, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
@@ -247,6 +250,9 @@ func (rd *reader) listFree(c *call) (any, error) {
 			page.Next = fmt.Sprintf("%d-%x", last.Distance, last.ID)
 		}
 	})
+	if err == nil && screen.Left() < 0 {
+		return nil, invalid(whereParam.name, "is too costly to test on so many units", "use a smaller radius or a simpler condition")
+	}
 	return &page, err
 }
 

@@ -31,6 +31,7 @@ func (rd *reader) recordRoutes() []route {
 		method: http.MethodGet, path: "/v1/history", rights: trust.Read, serve: rd.listHappenings,
 		name: "list-happenings", summary: "What has become of bookings since some time, for a handover",
 		params: reading(sinceTimeParam, unitParam, ownerParam, mineParam, crewParam, incidentParam, afterCommitParam, limitParam), answer: client.HappeningsPage{},
+		problems: []int{http.StatusGone},
 	}}
 }
 

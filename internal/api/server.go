@@ -211,7 +211,9 @@ type routeHandler struct{ http.HandlerFunc }
 func (s *Server) handler(rt route) routeHandler {
 	return routeHandler{func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(client.ReleaseHeader, release.Name)
-		r = r.WithContext(r.Context()) // a copy, since net/http looks at the type of its own body
+		ctx, budget := s.Node.WithBudget(r.Context())
+		defer budget.End()
+		r = r.WithContext(ctx) // a copy, since net/http looks at the type of its own body
 		c, fingerprint := &call{w: w, r: r}, takeFingerprint(r)
 		defer s.containPanic(c, fingerprint)
 		var answer any
@@ -221,6 +223,7 @@ func (s *Server) handler(rt route) routeHandler {
 		}
 		if err == nil {
 			answer, err = rt.serve(c)
+			budget.End() // so that a client which is slow to take its answer holds no place
 		}
 		// What it waited for may have been its own revocation. A write is judged before it is stored, and then gets its result.
 		if c.admitted && !c.stored {

@@ -13,12 +13,12 @@ import (
 // With stale=ok a client chooses to be answered by a replica that is behind its session.
 // The node knows nothing of that choice: it is simply asked with less of the session.
 
-// noWait is a context for a read that is tried once.
-var noWait = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
+// noWait returns a context for a read that doesn't wait for its session. It has the same budget.
+func noWait(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
 	cancel()
 	return ctx
-}()
+}
 
 func isBehind(err error) bool {
 	_, behind := errors.AsType[*replica.BehindError](err)
@@ -32,7 +32,7 @@ func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Cont
 	if !c.query.staleOK {
 		return read(ctx, &c.session)
 	}
-	if err := read(noWait, &c.session); !isBehind(err) {
+	if err := read(noWait(ctx), &c.session); !isBehind(err) {
 		return err
 	}
 	shown, err := rd.node.WithinReach(c.session)
@@ -49,5 +49,5 @@ func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Cont
 // serves reports whether the replica could answer a read in this session right now.
 func serves(n *node.Node, session session.Session, view replica.View) bool {
 	session = session.Clone() // the read would change them
-	return n.Read(noWait, &session, view, func(state.Reader) {}) == nil
+	return n.Read(noWait(context.Background()), &session, view, func(state.Reader) {}) == nil
 }

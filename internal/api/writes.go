@@ -15,6 +15,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/trust"
+	"emberline/internal/warn"
 )
 
 // A writer serves the routes that accept a client's writes. It only converts: replica.Service.Advance decides the answer.
@@ -37,12 +38,17 @@ func (wr *writer) postWrite(c *call) (any, error) {
 	}
 	call := wr.callOf(c, []replica.Write{w})
 	call.Urgent, call.Waited = c.query.flag(urgentParam), c.query.duration(waitedParam, 0)
-	results, err := wr.submit(c, call, func(_ int, p *client.Problem) *client.Problem { return p })
+	warnings := map[string][]warn.Warning{}
+	results, err := wr.submit(c, call, wr.warner.glance(warnings), func(_ int, p *client.Problem) *client.Problem { return p })
 	if err != nil {
 		return nil, err
 	}
-	wr.warner.add(wr.node, &results[0])
-	return &results[0], nil
+	r := &results[0]
+	r.Warnings = warningsOf(warnings[r.ID])
+	for i, step := range r.Steps {
+		r.Steps[i].Warnings = warningsOf(warnings[step.ID])
+	}
+	return r, nil
 }
 
 // smallBatchBytes is a few writes, and a usual one has about writeBytes. A batch of unknown length counts as unknownBatchBytes.
@@ -69,7 +75,7 @@ func (wr *writer) postBatch(c *call) (any, error) {
 	if err != nil || len(call.Writes) == 0 {
 		return &client.Results{}, cmp.Or(err, c.query.err)
 	}
-	results, err := wr.submit(c, call, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
+	results, err := wr.submit(c, call, nil, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
 	return &client.Results{Results: results}, err
 }
 
@@ -132,14 +138,14 @@ func (wr *writer) callOf(c *call, writes []replica.Write) *replica.WriteCall {
 }
 
 // submit words a refusal through blame, which says which write it is about.
-func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *client.Problem) *client.Problem) ([]client.Result, error) {
+func (wr *writer) submit(c *call, call *replica.WriteCall, glance node.Glance, blame func(int, *client.Problem) *client.Problem) ([]client.Result, error) {
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
 	registers := slices.ContainsFunc(call.Writes, func(w replica.Write) bool {
 		return w.Request.Op == booking.PutIncident || w.Request.Op == booking.PutLimit
 	})
-	answers, err := wr.node.Submit(c.r.Context(), call)
+	answers, err := wr.node.SubmitAndGlance(c.r.Context(), call, glance)
 	c.stale, c.stored = call.Stale(), call.Accepted()
 	if registers {
 		wr.warner.wake()

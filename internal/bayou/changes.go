@@ -61,14 +61,14 @@ type Cursor struct {
 // Cursor returns the cursor after which Changed finds nothing yet.
 func (v *View) Cursor() Cursor { return Cursor{after: v.changes.last} }
 
-// One call of Changed holds up the whole replica, so it gives and passes over only so many. But a busy
+// One call of Changed holds up the whole replica, so it passes over only so many. But a busy
 // replica makes each call queue, so a reader who wants few of them must not need many calls.
-const changesGivenMax, changesPassedMax = 1024, 1 << 16
+const changesPassedMax = 1 << 16
 
-// Changed returns the next writes whose tentative results are news since the cursor, and whose ID has the
+// Changed returns up to limit writes whose tentative results are news since the cursor, and whose ID has the
 // prefix. It reports whether more may follow at once. Each is in the view, which the caller has just
 // found fit with Look.
-func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Cursor, more bool) {
+func (v *View) Changed(cursor Cursor, prefix string, limit int) (writes []*Write, next Cursor, more bool) {
 	c := &v.changes
 	if cursor.after < c.first || cursor.after > c.last {
 		cursor = Cursor{after: c.first, repeatTo: c.last}
@@ -76,7 +76,7 @@ func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Curs
 	from, _ := slices.BinarySearchFunc(c.items, cursor.after+1, func(i change, n uint64) int { return cmp.Compare(i.number, n) })
 	for n, i := range c.items[from:] {
 		switch {
-		case len(writes) == changesGivenMax || n == changesPassedMax:
+		case len(writes) == limit || n == changesPassedMax:
 			return writes, Cursor{i.number - 1, cursor.repeatTo}, true
 		case i.isOutdated() || !i.news && i.number > cursor.repeatTo:
 		case v.IsCommitted(i.Name) || !v.log.tail.hasPrefix(i.write(), prefix):

@@ -413,7 +413,7 @@ func (s *site) news(cursor bayou.Cursor) (ids []string, next bayou.Cursor) {
 	s.view.Look()
 	for more := true; more; {
 		var writes []*bayou.Write
-		writes, cursor, more = s.view.Changed(cursor, "")
+		writes, cursor, more = s.view.Changed(cursor, "", 1024)
 		for _, w := range writes {
 			ids = append(ids, w.ID)
 		}
@@ -449,10 +449,10 @@ func TestChangedRepeatsALongTailAPageAtATime(t *testing.T) {
 		s.accept(fmt.Sprint("a:", n), putT14, noon)
 	}
 	s.view.Look()
-	if writes, _, more := s.view.Changed(bayou.Cursor{}, ""); len(writes) == tail || !more {
+	if writes, _, more := s.view.Changed(bayou.Cursor{}, "", 1024); len(writes) == tail || !more {
 		t.Fatalf("one call gave %d writes", len(writes))
 	}
-	if writes, _, more := s.view.Changed(bayou.Cursor{}, fmt.Sprint("a:", tail-1)); len(writes) != 1 || more {
+	if writes, _, more := s.view.Changed(bayou.Cursor{}, fmt.Sprint("a:", tail-1), 1024); len(writes) != 1 || more {
 		t.Fatalf("a reader who wants only the last write gets %d from its first call", len(writes))
 	}
 	if ids, _ := s.news(bayou.Cursor{}); len(ids) != tail {

@@ -68,7 +68,7 @@ func TestAChangeIsNotLostWhileItsWriteIsRolledBack(t *testing.T) {
 	}
 	var told []*bayou.Write
 	for busy := true; busy; view.Work() {
-		changed, next, _ := view.Changed(cursor, "")
+		changed, next, _ := view.Changed(cursor, "", 1024)
 		told, cursor, busy = append(told, changed...), next, view.Busy()
 	}
 	if !slices.ContainsFunc(told, func(w *bayou.Write) bool { return w.ID == news }) {

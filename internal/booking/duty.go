@@ -147,6 +147,7 @@ func limitInWay(r state.Reader, slot schema.Slot, now schema.Minute, except stri
 	reach := d.read(r, slot.Resource, added.Window, except, nil)
 	d.add(slot.Resource, slot)
 	d.add(slot.Resource, others...)
+	r.Spend(workPerDutyCheck + len(d.times)*len(d.limits)/timesPerWork)
 	return d.passed(reach, added)
 }
 

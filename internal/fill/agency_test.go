@@ -3,6 +3,8 @@ package fill
 import (
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -95,4 +97,29 @@ func TestPriorityGetsTheFreeUnitAndThenSuggestsDiverts(t *testing.T) {
 		o.book(fmt.Sprint("high-", i), "High", "A", 1020, 1100)
 	}
 	o.expect("high-0 C", "high-1 diverts [low] B", "high-2 diverts [middle] A", "high-3", "middle-2", "none")
+}
+
+func TestOneOwnersCostlyConditionsGetABoundedShareOfTheWork(t *testing.T) {
+	o := newOffice(t)
+	for n := range 100 {
+		o.do("", booking.Request{Op: booking.Put, Resource: schema.Resource{ID: fmt.Sprint("U", n), Kind: "tender", InService: true, At: geo.PointAt(44, -121)}})
+	}
+	// The condition takes thousands of steps for each unit but the farthest, which alone meets it.
+	list := "[" + strings.Repeat("1,", 59) + "1]"
+	search := func(owner, where string, start schema.Minute) *state.Unfilled {
+		need := booking.Need{Window: schema.Window{Start: start, End: start + 1}, Else: []booking.Fallback{{Kind: "tender", WithinM: 100_000, Near: new(geo.PointAt(44, -121)), Where: where}}}
+		o.do("", booking.Request{Op: booking.Book, For: owner, Needs: []booking.Need{need, {Resource: "A", Window: schema.Window{Start: 10, End: 20}}}})
+		all, _ := o.Unfilled(state.UnfilledFilter{Labels: schema.Labels{Owner: owner}}, 1, paging.Cursor{}, 1)
+		return &all[0]
+	}
+	o.book("taken", "", "A", 10, 20)
+	costly := search("ana", fmt.Sprintf(`id == "C" || %s.exists(a,%[1]s.exists(b,size(id)<0))`, list), 100)
+	stock := Take(o, append(slices.Repeat([]*state.Unfilled{costly}, 1000), search("ben", `id == "B"`, 200)), Terms{Now: 1, WithinM: 100_000})
+	offers, _ := stock.Offers(t.Context())
+	if spent := stock.spent["ana"] + 1000*workPerRequest; len(offers[1000].Parts) != 2 || spent > ownerWorkMax+2000*workPerRequest {
+		t.Errorf("ben is offered %v, after %d units of work for ana", offers[1000].Parts, spent)
+	}
+	if len(offers[0].Parts) > 0 {
+		t.Errorf("a request that needs more than its budget is offered %v", offers[0].Parts)
+	}
 }

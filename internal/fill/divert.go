@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
-	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
@@ -36,7 +35,7 @@ func (s *Stock) suggestDiversions(offers []Offer) {
 	ended, left := map[string]bool{}, diversionsMax
 	for i := 0; i < len(offers) && left > 0; i++ {
 		if len(offers[i].Parts) == 0 && len(s.requests[i]) > 0 && s.standings[i] < register.PriorityMax {
-			offers[i].Divert, left = s.diversionFor(s.requests[i], s.standings[i], ended), left-1
+			s.withinBudget(i, func() { offers[i].Divert, left = s.diversionFor(s.requests[i], s.standings[i], ended), left-1 })
 		}
 	}
 }
@@ -96,7 +95,7 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 				inWay, load = append(inWay, c.Booking), load.without(schema.Window{Start: max(c.Start, q.now), End: c.End})
 			}
 		}
-		if u.allows(load, q.Window) && (q.condition == "" || condition.Admits(q.condition, &u.Resource, distance)) {
+		if u.allows(load, q.Window) && q.admits(u, distance) {
 			best, bookings, bestCost, least = u, inWay, cost, distance
 		}
 	}

@@ -10,6 +10,7 @@
 //   - No unit is offered for time that would take it past a duty limit.
 //   - A request gets all its needs or none, unless the caller allows gaps.
 //   - A request that gets nothing leaves the stock as it was.
+//   - A request whose conditions have used up their work gets no unit that they have yet to admit.
 //
 // journal/filling-after-a-return.md has the reasons and the figures.
 package fill
@@ -61,20 +62,39 @@ func (s *Stock) Offers(ctx context.Context) ([]Offer, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		d := draft{Stock: s}
-		for n := range needs {
-			if !d.fill(&needs[n], len(needs)-n-1) {
-				d.backTo(0)
-				d.Offer = Offer{}
-				break
-			}
-		}
-		offers[i] = d.Offer
+		s.withinBudget(i, func() { offers[i] = s.offerFor(needs) })
 	}
 	if s.ranked {
 		s.suggestDiversions(offers)
 	}
 	return offers, nil
+}
+
+func (s *Stock) offerFor(needs []need) Offer {
+	d := draft{Stock: s}
+	for n := range needs {
+		if !d.fill(&needs[n], len(needs)-n-1) {
+			d.backTo(0)
+			return Offer{}
+		}
+	}
+	return d.Offer
+}
+
+// The conditions of one request may cost what those of a write may. Those of one owner may cost a few times that,
+// and the usual amount for each of its requests, so that no crew's requests can take the offers from the rest.
+const ownerWorkMax, workPerRequest = 4 * booking.WorkMax, 1000
+
+// withinBudget runs a request's searches, unless it has a condition and its owner has used up its work.
+func (s *Stock) withinBudget(request int, search func()) {
+	owner := s.owners[request]
+	s.spent[owner] -= workPerRequest
+	allowed := min(booking.WorkMax, ownerWorkMax-s.spent[owner])
+	if allowed > 0 || !slices.ContainsFunc(s.requests[request], func(n need) bool { return n.search.Where != "" }) {
+		s.screen.Start("", allowed)
+		search()
+		s.spent[owner] += allowed - s.screen.Left()
+	}
 }
 
 // A draft is an offer that is being made.

@@ -63,14 +63,17 @@ type query struct {
 	reach     geo.Distance
 	fallback  booking.Fallback // that finds the same units
 	condition string           // the request's own
-	suits     []bool           // by the pool's tag lists
-	own       *unit            // the one that the need names, if that is still in service and within reach
+	screen    *condition.Screen
+	suits     []bool // by the pool's tag lists
+	own       *unit  // the one that the need names, if that is still in service and within reach
 	heldFirst bool
 	now       schema.Minute
 }
 
 func (s *Stock) queryFor(n *need) *query {
 	q := &query{need: n, now: s.terms.Now, from: n.search.Near.Vector(), reach: geo.Reach(n.search.WithinM), fallback: n.search, condition: n.search.Where}
+	q.screen = &s.screen
+	s.screen.Start(q.condition, s.screen.Left())
 	d := s.demandFor(n.search.Tags, q.condition != "")
 	q.suits, q.heldFirst = d.suitsIn(n.pool), s.terms.CutOff && n.pool.covered
 	q.fallback.Tags, q.fallback.Where = d.tags, cmp.Or(q.condition, d.where)
@@ -78,6 +81,11 @@ func (s *Stock) queryFor(n *need) *query {
 		q.own = u
 	}
 	return q
+}
+
+func (q *query) admits(u *unit, distance geo.Distance) bool {
+	admits, _ := q.screen.Admits(&u.Resource, distance)
+	return admits
 }
 
 // best returns the unit that the rules would give to a book of the need's own unit with the query's fallback, or nil.
@@ -116,7 +124,7 @@ func (q *query) nearest(w schema.Window, onlyCovered bool) (best *unit) {
 			}
 			if clash, clashes := u.busy.clash(w); clashes {
 				g.clash = clash
-			} else if u.allows(u.workload, w) && (q.condition == "" || condition.Admits(q.condition, &u.Resource, distance)) {
+			} else if u.allows(u.workload, w) && q.admits(u, distance) {
 				best, least, band = u, distance, latitudesWithin(distance.Metres())
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/booking"
+	"emberline/internal/booking/condition"
 	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
@@ -17,12 +18,15 @@ import (
 type Stock struct {
 	terms     Terms
 	requests  [][]need
+	owners    []string
 	standings []uint8          // of their incidents
 	ranked    bool             // some of those have a priority
 	pools     map[string]*pool // by the key of a kind
 	units     map[string]*unit
 	demands   map[string]*demand // by the wanted tags
 	tags      []string           // every spelling that the pools have
+	screen    condition.Screen
+	spent     map[string]int // by owner, the work of conditions beyond the usual
 }
 
 // A need is what is still to come of one of a request's needs.
@@ -49,18 +53,19 @@ type unit struct {
 
 // What Take costs, in the units of a state.Meter.
 const (
-	workPerNeed  = 5
-	workPerUnit  = 5
-	workPerClaim = 2
-	unitsAtOnce  = 256
+	workPerNeed    = 5
+	workPerUnit    = 5
+	windowsPerWork = 64 // that are moved in a calendar
+	unitsAtOnce    = 256
 )
 
 // Take copies from a view what it takes to make offers to some requests, which are in the order of their claims to a unit.
 func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
 	terms.Now = max(terms.Now, view.Season().Before)
-	s := &Stock{terms: terms, requests: make([][]need, len(requests)), pools: map[string]*pool{}, units: map[string]*unit{}, demands: map[string]*demand{}}
+	s := &Stock{terms: terms, requests: make([][]need, len(requests)), pools: map[string]*pool{}, units: map[string]*unit{}, demands: map[string]*demand{}, spent: map[string]int{}}
 	for i, u := range requests {
-		incident := view.Incident(u.Incident)
+		incident := u.Registered
+		s.owners = append(s.owners, u.Owner)
 		s.standings, s.ranked = append(s.standings, incident.Standing()), s.ranked || incident.Standing() < register.PriorityMax
 		for _, n := range booking.NeedsOf(&u.Shortage) {
 			if n.Resource == "" && n.Else[0].Near == nil && incident != nil {
@@ -78,7 +83,7 @@ func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
 			break
 		}
 		for _, r := range resources {
-			if view.Spend(1); r.InService {
+			if view.Spend(fold.Cost(r.Kind)); r.InService {
 				s.takeUnit(view, r)
 			}
 		}
@@ -106,6 +111,7 @@ func (s *Stock) takeNeed(view state.Reader, asked booking.Need) need {
 		return n
 	}
 	n.search.WithinM = max(n.search.WithinM, s.terms.WithinM)
+	view.Spend(fold.Cost(n.search.Kind))
 	kind := fold.Key(n.search.Kind)
 	if s.pools[kind] == nil {
 		s.pools[kind] = &pool{span: n.Window, south: math.MaxInt64, north: math.MinInt64}
@@ -124,28 +130,32 @@ func (s *Stock) takeUnit(view state.Reader, r schema.Resource) {
 	u := &unit{Resource: r, pool: p, limits: view.LimitsOn(nil, r.ID)}
 	for _, c := range view.Claims(r.ID, p.span, math.MaxInt) {
 		if u.busy = append(u.busy, c.Window); s.ranked {
-			row, _ := view.Row(c.Booking)
-			u.claims = append(u.claims, claim{c, view.Incident(row.Incident).Standing()})
+			u.claims = append(u.claims, claim{c, view.IncidentOf(c.Booking).Standing()})
 		}
 	}
 	if len(u.limits) > 0 {
 		reach := schema.DutyReach(p.span, slices.MaxFunc(u.limits, func(a, b *register.Limit) int { return cmp.Compare(a.Per, b.Per) }).Per, view.Season().Before)
 		u.workload = calendar(schema.WorkloadOf(view.Booked(nil, r.ID, reach, "", nil), reach))
 	}
+	shut := func(w schema.Window) {
+		view.Spend(1 + len(u.busy)/windowsPerWork)
+		u.busy.add(w)
+		u.closed.add(w)
+	}
 	for _, w := range view.ServiceWindows(r.ID) {
-		u.busy.add(w.Window)
-		u.closed.add(w.Window)
+		if w.Overlaps(p.span) {
+			shut(w.Window)
+		}
 	}
 	for _, h := range view.HoldsOn(r.ID, p.span) {
 		if h.Site == s.terms.Site {
 			u.covered = append(u.covered, h.Window)
 		} else if h.Binds() {
-			u.busy.add(h.Window)
-			u.closed.add(h.Window)
+			shut(h.Window)
 		}
 	}
 	p.units, s.units[r.ID] = append(p.units, u), u
-	view.Spend(workPerUnit + workPerClaim*(len(u.busy)+len(u.workload)+2*len(u.claims)))
+	view.Spend(workPerUnit)
 }
 
 // arrange does the part of taking stock that needs no view.

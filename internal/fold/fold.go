@@ -52,6 +52,17 @@ func Work(names ...string) (work int) {
 	return work
 }
 
+// Cost is what a read is charged for folding some names, in the same units. Unlike Work it decides no result, so it
+// counts the whole key of any name that is not of the usual sort.
+func Cost(names ...string) (work int) {
+	for _, name := range names {
+		if !isTidy(name) {
+			work += len(Key(name))
+		}
+	}
+	return work
+}
+
 // isTidy recognizes the usual names: printable ASCII, with only single spaces between words.
 func isTidy(name string) bool {
 	for i := range len(name) {

@@ -20,8 +20,8 @@ import (
 type Source interface {
 	// Log returns up to limit commits after one.
 	Log(after bayou.CSN, limit int) ([]replica.Record, error)
-	// Waiting returns the writes that the tentative view has beyond a commit, and that commit. One whose final result has come ahead of the log may be there twice.
-	Waiting() ([]replica.Record, bayou.CSN, error)
+	// Waiting gives visit the writes that the tentative view has beyond a commit, a few at a time and with that commit, until it returns false.
+	Waiting(visit func(writes []replica.WaitingWrite, beyond bayou.CSN) bool) error
 	// Commits returns, for each of some bookings, those that are about it, in order.
 	Commits(bookings []string) ([][]uint64, error)
 }
@@ -80,69 +80,75 @@ func LastBefore(source Source, since uint32, floor, head bayou.CSN) (after bayou
 // A Page is some items after a commit. It may be short, or empty, and still have more after it.
 type Page struct {
 	Items   []Item
-	Through bayou.CSN // the commit to go on from
-	More    bool      // if not, the page also has all the items that are beyond that commit, or tentative
+	Through bayou.CSN // how far the log has been read; the items of later commits have come ahead of it
+	Next    Cursor    // zero if the page has the last of the tentative items
 	Unsure  bool      // what some booking had before was not found, so an item may lack Was, or be missing from a filter by it
 }
 
-// Read returns a page of about limit items after a commit.
-func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
-	p, page := reading{Query: q, rows: map[string]schema.Row{}}, Page{Through: after}
-	for ended := false; !ended && !page.More; {
-		records, err := source.Log(page.Through, chunk)
-		if err != nil {
-			return Page{}, err
-		}
-		for i := 0; i < len(records) && !page.More; i++ {
-			p.add(&records[i])
-			page.Through++
-			page.More = p.sure >= limit || page.Through-after >= pageCommitsMax
-		}
-		ended = len(records) < chunk
+// Read returns a page of about limit items after a cursor.
+func Read(source Source, q Query, after Cursor, limit int) (Page, error) {
+	p := reading{Query: q, source: source, limit: limit, latest: map[string]mention{}}
+	var err error
+	if after.place() == 0 {
+		p.Through = bayou.CSN(after)
+		err = p.readLog()
 	}
-	if !page.More {
-		waiting, beyond, err := source.Waiting()
-		if waiting = eachOnce(waiting); err == nil && beyond > page.Through {
-			var meanwhile []replica.Record
-			meanwhile, err = source.Log(page.Through, int(beyond-page.Through))
-			waiting = append(meanwhile, waiting...)
-		}
-		if err != nil {
-			return Page{}, err
-		}
-		for i := range waiting {
-			p.add(&waiting[i])
-		}
+	if err == nil && p.Next == 0 {
+		err = p.readWaiting(after)
 	}
-	err := p.lookBack(source)
+	if err == nil {
+		err = p.lookBack()
+	}
+	if err != nil {
+		return Page{}, err
+	}
 	for _, c := range p.candidates {
-		if page.Unsure = page.Unsure || c.unsure; p.selects(c) {
-			page.Items = append(page.Items, c.Item)
+		if p.Unsure = p.Unsure || c.unsure; p.selects(c) {
+			p.Items = append(p.Items, c.Item)
 		}
 	}
-	return page, err
-}
-
-// eachOnce puts the last record of each write in the place of its first.
-func eachOnce(records []replica.Record) []replica.Record {
-	places, kept := make(map[string]int, len(records)), records[:0]
-	for _, r := range records {
-		if i, met := places[r.ID]; met {
-			kept[i] = r
-		} else {
-			places[r.ID], kept = len(kept), append(kept, r)
-		}
-	}
-	return kept
+	return p.Page, nil
 }
 
 // A reading gathers one page.
 type reading struct {
 	Query
-	rows       map[string]schema.Row // as the writes so far have left them
+	Page
+	source     Source
+	limit      int
+	latest     map[string]mention // by booking, the last write so far that has changed it
 	candidates []*candidate
 	sure       int          // how many of those are selected, whatever came before
 	lacking    []*candidate // those whose booking was last changed before the page
+}
+
+// A write is one of the log, or one that waits.
+type write struct {
+	id, result string
+	commit     bayou.CSN
+	request    func() *booking.Request // is slow, and may return nil
+}
+
+// A mention is one of the items of a write. It takes far less memory than the item.
+type mention struct {
+	id, result string
+	item       int
+}
+
+// readLog goes on until the page is full, and then sets Next, or until the end of the log.
+func (p *reading) readLog() error {
+	for upTo := p.Through + pageCommitsMax; ; {
+		records, err := p.source.Log(p.Through, chunk)
+		for i := range records {
+			if p.addCommit(&records[i]); p.sure >= p.limit || p.Through >= upTo {
+				p.Next = Cursor(p.Through)
+				return nil
+			}
+		}
+		if err != nil || len(records) < chunk {
+			return err
+		}
+	}
 }
 
 // A candidate is an item that the query selects, or may once it is known what its booking had before.
@@ -153,17 +159,31 @@ type candidate struct {
 	unsure   bool     // that has not been found
 }
 
-func (p *reading) add(r *replica.Record) {
-	for _, item := range itemsOf(r) {
-		c, known := &candidate{Item: item, formerly: item.Labels}, item.What == Booked || item.What == Refused
-		if before, met := p.rows[item.ID]; met && !known {
-			c.Was, c.formerly, known = before.Slots, before.Labels, true
-		}
+// add notes what a write has changed. If it is on the page, it also makes candidates of the items.
+func (p *reading) add(w write, onPage bool) {
+	var whole []Item
+	for i, item := range itemsOf(w, nil) {
+		before, met := p.latest[item.ID]
 		if item.What != Refused {
-			p.rows[item.ID] = item.Row
+			p.latest[item.ID] = mention{w.id, w.result, i}
+		}
+		known := item.What == Booked || item.What == Refused
+		if !onPage || item.What != Amended && !p.hasLabels(item.Labels) { // only an amend may have had other labels
+			continue
+		}
+		c := &candidate{Item: item, formerly: item.Labels}
+		if met && !known {
+			was := itemsOf(write{id: before.id, result: before.result}, nil)[before.item]
+			c.Was, c.formerly, known = was.Slots, was.Labels, true
 		}
 		selected := p.selects(c)
-		if item.At < p.Since || !selected && (known || item.What != Amended && !p.hasLabels(item.Labels)) { // only an amend may have had other labels
+		if !selected && known {
+			continue
+		} else if whole == nil {
+			whole = itemsOf(w, w.request())
+		}
+		whole[i].Was = c.Was
+		if c.Item = whole[i]; c.At < p.Since {
 			continue
 		}
 		if p.candidates = append(p.candidates, c); selected {
@@ -177,12 +197,12 @@ func (p *reading) add(r *replica.Record) {
 
 // lookBack finds what the lacking candidates had before, unless the replica has forgotten it. It reads the log in order, since
 // to read one commit takes the unpacking of thousands.
-func (p *reading) lookBack(source Source) error {
+func (p *reading) lookBack() error {
 	bookings := make([]string, len(p.lacking))
 	for i, c := range p.lacking {
 		bookings[i] = c.ID
 	}
-	commits, err := source.Commits(bookings)
+	commits, err := p.source.Commits(bookings)
 	if err != nil {
 		return err
 	}
@@ -196,13 +216,13 @@ func (p *reading) lookBack(source Source) error {
 		}
 		slices.SortFunc(p.lacking, func(a, b *candidate) int { return cmp.Compare(last(a), last(b)) })
 		for _, c := range p.lacking {
-			records, err := source.Log(bayou.CSN(last(c)-1), 1)
+			records, err := p.source.Log(bayou.CSN(last(c)-1), 1)
 			if c.earlier = c.earlier[:len(c.earlier)-1]; err != nil {
 				return err
 			} else if len(records) == 0 {
 				continue
 			}
-			for _, item := range itemsOf(&records[0]) { // a commit may name a booking without changing it
+			for _, item := range itemsOf(write{id: records[0].ID, result: records[0].Row()}, nil) { // a commit may name a booking without changing it
 				if item.ID == c.ID && item.What != Refused {
 					c.Was, c.formerly, c.earlier, c.unsure = item.Slots, item.Labels, nil, false
 				}
@@ -220,15 +240,15 @@ func (q *Query) hasLabels(l schema.Labels) bool {
 	return (q.Owner == "" || q.Owner == l.Owner) && (q.Crew == "" || fold.Same(q.Crew, l.Crew)) && (q.Incident == "" || fold.Same(q.Incident, l.Incident))
 }
 
-func itemsOf(r *replica.Record) (items []Item) {
-	common, request := Item{Commit: r.Commit, At: r.At}, new(booking.Request)
-	if r.Pending {
-		return nil
-	} else if r.Request != nil {
-		common.At, common.Reason = cmp.Or(r.At, r.Request.Accepted), r.Request.WriteNote
-		request = r.Request.WithStepIDs(r.ID)
+// itemsOf gives the same items without the request, but for what only that can tell.
+func itemsOf(w write, request *booking.Request) []Item {
+	common := Item{Commit: w.commit}
+	if request == nil {
+		request = new(booking.Request)
+	} else {
+		common.Reason, request = request.WriteNote, request.WithStepIDs(w.id)
 	}
-	return appendItems(nil, common, request, r.ID, r.Row())
+	return appendItems(nil, common, request, w.id, w.result)
 }
 
 // stepOf returns the request of a plan's step, or an empty one if that is not known.
@@ -246,6 +266,7 @@ func appendItems(items []Item, common Item, request *booking.Request, id, result
 	if res.Decode(result) != nil {
 		return items
 	}
+	common.At = cmp.Or(common.At, res.At, request.Accepted)
 	common.Write, common.Cause, common.By, common.Note = id, res.Cause, cmp.Or(res.By, common.By), res.Note()
 	for i := range res.Effects {
 		e, item := &res.Effects[i], common

@@ -35,13 +35,13 @@ func ReadFeed[T any](ctx context.Context, n *Node, s *session.Session, since bay
 			return f, err
 		}
 	}
-	var edits []edit
+	var found, edits []edit
 	var log logReader
-	if err := n.withLog(ctx, &log, func() (err error) { edits, f.Through, err = log.edits(since, head, limit); return err }); err != nil {
+	if err := n.withLog(ctx, &log, func() (err error) { found, f.Through, err = log.edits(since, head, limit); return err }); err != nil {
 		return f, err
 	}
 	err = n.Read(ctx, s, replica.Committed, func(view state.Reader) {
-		edits = slices.DeleteFunc(edits, func(e edit) bool { row, _ := view.Row(e.booking); return row.Version != e.write })
+		f.Bookings, edits = nil, slices.DeleteFunc(slices.Clone(found), func(e edit) bool { row, _ := view.Row(e.booking); return row.Version != e.write })
 		for i := range edits {
 			b, _ := view.Booking(edits[i].booking)
 			noted, _ := view.Lookup(b.Noted)

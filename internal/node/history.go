@@ -34,20 +34,30 @@ func (n *Node) History(ctx context.Context, s *session.Session, id string, after
 	return records, err
 }
 
-// Waiting returns the writes that the tentative view has beyond a commit, and that commit. It takes the lock for a few at a time,
-// and starts again if the view moves to a later commit meanwhile.
-func (n *Node) Waiting(ctx context.Context, s *session.Session) (records []replica.Record, beyond bayou.CSN, err error) {
-	for from, more := 0, true; more && err == nil; {
-		err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-			var some []replica.Record
-			var on bayou.CSN
-			if some, on, more, err = sv.Waiting(s, from, recordsPerCall); from == 0 || on == beyond {
-				records, beyond, from = append(records, some...), on, from+recordsPerCall
-			} else if records, from, more = nil, 0, true; ctx.Err() != nil {
-				return &replica.BehindError{Missing: "the results of its waiting writes, which are arriving now"}
-			}
+// ErrViewMoved means that the tentative view has changed under Waiting, other than at its end.
+var ErrViewMoved = &replica.BehindError{Missing: "the results of its waiting writes, which are arriving now"}
+
+// Waiting gives visit the writes that the tentative view has beyond a commit, a turn's worth at a time, with that commit.
+// It calls visit at least once, outside the lock, and stops when that returns false.
+func (n *Node) Waiting(ctx context.Context, s *session.Session, visit func(writes []replica.WaitingWrite, beyond bayou.CSN) bool) error {
+	var last bayou.Name
+	var beyond bayou.CSN
+	for from, more := 0, true; more; {
+		var writes []replica.WaitingWrite
+		var on bayou.CSN
+		err := n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+			writes, on, more, err = sv.Waiting(s, max(from-1, 0)) // the last one again, to see that it has kept its place
 			return err
 		})
+		if err != nil {
+			return err
+		} else if from > 0 && (on != beyond || len(writes) == 0 || writes[0].Name != last) {
+			return ErrViewMoved
+		}
+		if writes = writes[min(from, 1):]; len(writes) > 0 {
+			last = writes[len(writes)-1].Name
+		}
+		from, beyond, more = from+len(writes), on, visit(writes, on) && more
 	}
-	return records, beyond, err
+	return nil
 }

@@ -2,72 +2,155 @@ package node
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"sync/atomic"
 
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
 
-// A read is first tried on the live view, under the lock. If its lists turn out to be long, it is tried again on a snapshot,
-// and lets go of the lock after each slice of its work. So a write waits for a few slices at most, and a list still shows one state.
+// This file is the budget of all reads. Work is counted by a state.Meter.
+//
+//  1. No turn of a read at the lock does much more than state.TurnWork. A read that needs more is done again on a snapshot,
+//     in slices. So a write waits for a few slices at most, and a list still shows one state.
+//  2. A request whose turns have added up to more than that needs one of a few places to go on, and keeps it until it
+//     has its answer. That bounds the memory and the processors of all long reads together.
+//  3. The queue for those places is bounded, and a request leaves it, or its place, as soon as its client has gone.
+//
+// journal/one-budget-for-reads.md has the reasons and the figures.
 
 const (
-	// These are in the units of a state.Meter: about 3 ms and 1 ms.
-	briefWork, sliceWork = 30_000, 10_000
-	// longReadsMax bounds the snapshots, each of which makes the commits after it copy what they change. Further long reads wait.
-	longReadsMax = 2
+	sliceWork = state.TurnWork / 3
+	// LongReadsMax bounds the snapshots too, each of which makes the commits after it copy what they change.
+	LongReadsMax = 2
+	// QueuedReadsMax is how many more may wait.
+	QueuedReadsMax = 256
 )
+
+// ErrBusy is the answer to a long read that finds the queue full.
+var ErrBusy = errors.New("too many long lists are being read here")
+
+// A readQueue hands out the places.
+type readQueue struct {
+	places chan struct{} // has an item for each that is taken
+	length atomic.Int64
+}
+
+// A Budget is that of one request's reads, which follow each other. A read without one is the replica's own, and needs no place.
+type Budget struct {
+	// BeforeWaiting, if not nil, is called before the request joins the queue.
+	BeforeWaiting func()
+
+	client context.Context
+	queue  *readQueue
+	spent  int
+	placed bool
+}
+
+type budgetKey struct{}
+
+// WithBudget returns the context for the reads of a client that is there until ctx ends. A context that is made from it
+// may end sooner, which only limits the wait for a session. The caller must call End.
+func (n *Node) WithBudget(ctx context.Context) (context.Context, *Budget) {
+	b := &Budget{client: ctx, queue: &n.longReads}
+	return context.WithValue(ctx, budgetKey{}, b), b
+}
+
+func budgetOf(ctx context.Context) *Budget {
+	if b, ok := ctx.Value(budgetKey{}).(*Budget); ok {
+		return b
+	}
+	return &Budget{client: context.Background()}
+}
+
+// End gives up the request's place, if it has one. Later reads start afresh.
+func (b *Budget) End() {
+	if b.placed {
+		<-b.queue.places
+	}
+	b.spent, b.placed = 0, false
+}
+
+// goOn waits until the request may have its next turn.
+func (b *Budget) goOn() error {
+	if b.spent <= state.TurnWork || b.queue == nil {
+		return nil
+	} else if b.placed {
+		return b.client.Err()
+	}
+	defer b.queue.length.Add(-1)
+	if b.queue.length.Add(1) > QueuedReadsMax {
+		return ErrBusy
+	}
+	if b.BeforeWaiting != nil {
+		b.BeforeWaiting()
+	}
+	select {
+	case b.queue.places <- struct{}{}:
+		b.placed = true
+	case <-b.client.Done():
+	}
+	return b.client.Err()
+}
+
+// turn repeats a call while the replica is behind its session, as whenCaughtUp does, and charges it to the request.
+func (sh *shell) turn(ctx context.Context, call replica.Call) error {
+	b := budgetOf(ctx)
+	if err := b.goOn(); err != nil {
+		return err
+	}
+	return sh.whenCaughtUp(ctx, func(sv *replica.Service) error {
+		defer func(before int) { b.spent += sv.ReadWork() - before }(sv.ReadWork())
+		return call(sv)
+	})
+}
 
 // An opener returns the view that a read is to see, and the read.
 type opener func(*replica.Service) (state.Reader, func(state.Reader), error)
 
 func (n *Node) read(ctx context.Context, open opener) error {
-	return n.acrossShells(ctx, func(sh *shell) error { return sh.readView(ctx, open) })
-}
-
-func (sh *shell) readView(ctx context.Context, open opener) error {
-	var done bool
-	err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error {
-		view, read, err := open(sv)
-		if err == nil {
-			work := 0
-			done = metered(view, read, func(more int) bool { work += more; return work <= briefWork })
+	return n.acrossShells(ctx, func(sh *shell) error {
+		var done bool
+		err := sh.turn(ctx, func(sv *replica.Service) error {
+			view, read, err := open(sv)
+			done = err == nil && sv.Briefly(view, read)
+			return err
+		})
+		if done || err != nil {
+			return err
 		}
-		return err
+		return sh.readInSlices(ctx, open)
 	})
-	if done || err != nil {
-		return err
-	}
-	sh.longReads <- struct{}{}
-	defer func() { <-sh.longReads }()
-	return sh.readInSlices(ctx, open)
 }
 
 func (sh *shell) readInSlices(ctx context.Context, open opener) error {
-	var snapshot state.Reader
-	var read func(state.Reader)
-	err := sh.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-		if snapshot, read, err = open(sv); err == nil {
-			snapshot = snapshot.Snapshot()
+	var slices iter.Seq[struct{}]
+	err := sh.turn(ctx, func(sv *replica.Service) error {
+		view, read, err := open(sv)
+		if err == nil {
+			slices = sliced(sv, view.Snapshot(), read)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	slice, stop := iter.Pull(sliced(snapshot, read))
+	slice, stop := iter.Pull(slices)
 	defer sh.mu.do(stop)
-	for more := true; more && err == nil; {
-		err = sh.call(func(*replica.Service) error { _, more = slice(); return nil })
+	for b, more := budgetOf(ctx), true; more && err == nil; {
+		if err = b.goOn(); err == nil {
+			err = sh.call(func(*replica.Service) error { _, more = slice(); return nil })
+		}
 	}
 	return err
 }
 
 // sliced yields after each slice of a read.
-func sliced(snapshot state.Reader, read func(state.Reader)) iter.Seq[struct{}] {
+func sliced(sv *replica.Service, snapshot state.Reader, read func(state.Reader)) iter.Seq[struct{}] {
 	return func(yield func(struct{}) bool) {
 		work := 0
-		metered(snapshot, read, func(more int) bool {
+		sv.Metered(snapshot, read, func(more int) bool {
 			if work += more; work < sliceWork {
 				return true
 			}
@@ -77,21 +160,16 @@ func sliced(snapshot state.Reader, read func(state.Reader)) iter.Seq[struct{}] {
 	}
 }
 
-type cutShort struct{}
-
-// metered calls read, and ends it early if goOn returns false for some of its work. It reports whether read got to its end.
-func metered(view state.Reader, read func(state.Reader), goOn func(work int) bool) (done bool) {
-	defer func() {
-		view.SetMeter(nil)
-		if cause := recover(); cause != nil && cause != (cutShort{}) {
-			panic(cause)
-		}
-	}()
-	view.SetMeter(func(work int) {
-		if !goOn(work) {
-			panic(cutShort{})
-		}
+// watched runs a client's turn, under the lock.
+func (sh *shell) watched(turn func()) {
+	if sh.cfg.Watch == nil {
+		turn()
+		return
+	}
+	r := replica.Reporter{Replica: sh.replica}
+	sh.cfg.Watch(func() int {
+		before := r.ReadWork()
+		turn()
+		return r.ReadWork() - before
 	})
-	read(view)
-	return true
 }

@@ -13,14 +13,28 @@ import (
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
 func (n *Node) whenCaughtUp(ctx context.Context, read replica.Call) error {
-	return n.acrossShells(ctx, func(sh *shell) error { return sh.whenCaughtUp(ctx, read) })
+	return n.acrossShells(ctx, func(sh *shell) error { return sh.turn(ctx, read) })
 }
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
-// It runs under the node's lock, so it must keep nothing of the state, and be short but for the lists that it asks for.
-// If one of those is long, read is cut short there and called again; see longread.go.
+// It runs under the node's lock, so it must keep nothing of the state, and Spend for any long work of its own.
+// Any method of the view may cut it short, and it is then called again; see longread.go.
 func (n *Node) Read(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader)) error {
 	return n.ReadForMarks(ctx, s, view, func(r state.Reader, _ bayou.Stream) { read(r) })
+}
+
+// ReadInTurns is Read for one that takes up its work where it was cut short, and needs no single state. It never waits in the queue.
+func (n *Node) ReadInTurns(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader)) (err error) {
+	for done := false; !done && err == nil; {
+		err = n.acrossShells(ctx, func(sh *shell) error {
+			return sh.whenCaughtUp(ctx, func(sv *replica.Service) error {
+				r, err := sv.Read(s, view)
+				done = err == nil && sv.Briefly(r, read)
+				return err
+			})
+		})
+	}
+	return err
 }
 
 // ReadForMarks is Read that also gives the stream which a mark must name; see replica.Service.OwnStream.
@@ -76,10 +90,10 @@ func (n *Node) Log(ctx context.Context, s *session.Session, after bayou.CSN, lim
 		n.shell.Load().prefetch(func(replica.Reporter) bayou.CSN { return from + 1 })
 		var more []replica.Record
 		err := n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-			more, err = sv.ReadLog(s, from, min(limit-len(records), recordsPerCall), bodies)
+			more, err = sv.ReadLog(s, from, limit-len(records), bodies)
 			return err
 		})
-		if err != nil && len(records) == 0 {
+		if err != nil && len(records) == 0 || err == ErrBusy {
 			return nil, err
 		}
 		if len(more) == 0 {
@@ -103,11 +117,16 @@ func (n *Node) Commits(ctx context.Context, after bayou.CSN, prefix string) (rec
 		if err != nil {
 			return sh.call(func(*replica.Service) error { return err }) // so that damage is dealt with
 		}
-		upTo, more = end, end < shown
-		return sh.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-			records, err = sv.Describe(found, prefix)
-			return err
-		})
+		records, upTo, more = nil, end, end < shown
+		for first := true; err == nil && (first || len(found) > 0); first = false {
+			err = sh.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+				var some []replica.Record
+				some, found, err = sv.Describe(found, prefix)
+				records = append(records, some...)
+				return err
+			})
+		}
+		return err
 	})
 	return records, upTo, more, err
 }
@@ -141,7 +160,7 @@ func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Lo
 	return found, upTo, nil
 }
 
-// recordsPerCall keeps a long read of the log from holding the lock for long.
+// recordsPerCall bounds what an event stream holds at a time.
 const recordsPerCall = 1024
 
 // prefetch brings a commit from the disk into the store's cache, so that the read which

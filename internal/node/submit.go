@@ -7,6 +7,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -18,13 +20,22 @@ var errTokenRevoked = errors.New("the token has been revoked")
 
 // Submit carries a call out, and returns its results once its writes are on disk.
 func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Result, error) {
+	return n.SubmitAndGlance(ctx, c, nil)
+}
+
+// A Glance looks at the view that has a result, for what is never called final. It may be cut short, or not be called at all.
+type Glance func(state.Reader, *replica.Result)
+
+// SubmitAndGlance is Submit that glances at the first result. It does so in the step that makes the answer,
+// so the answer waits for no further turn, no place in the queue and no sync.
+func (n *Node) SubmitAndGlance(ctx context.Context, c *replica.WriteCall, glance Glance) ([]replica.Result, error) {
 	came := time.Now()
 	return c.End(n.acrossShells(ctx, func(sh *shell) error {
 		if len(c.Writes) > 1 {
 			defer sh.recallRetried(c.Writes)()
 		}
 		for {
-			if answered, err := sh.advance(ctx, c, came); answered || err != nil {
+			if answered, err := sh.advance(ctx, c, came, glance); answered || err != nil {
 				return err
 			}
 			if ctx.Err() != nil {
@@ -50,7 +61,7 @@ func (n *Node) AwaitPass(ctx context.Context, author string, writes int) (pass *
 }
 
 // advance takes one step of a call, and then waits for what the replica names, or for the end of ctx or of the shell.
-func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time) (answered bool, err error) {
+func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time, glance Glance) (answered bool, err error) {
 	var wait replica.Wait
 	var event <-chan struct{}
 	var committed chan struct{}
@@ -71,6 +82,9 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		case replica.Answered:
 			if c.HasFinal() {
 				answer = sh.holdAnswer(sv)
+			}
+			if glance != nil && err == nil && len(c.Results()) > 0 {
+				glance.at(sv, &c.Results()[0])
 			}
 		}
 		return err
@@ -94,6 +108,16 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		_ = await(ctx, sh, event)
 	}
 	return false, nil
+}
+
+func (g Glance) at(sv *replica.Service, r *replica.Result) {
+	view := replica.Tentative
+	if r.Commit != 0 {
+		view = replica.Committed
+	}
+	if reader, err := sv.Read(new(session.Session), view); err == nil {
+		sv.Briefly(reader, func(view state.Reader) { g(view, r) })
+	}
 }
 
 // recallRetried reads the results of a batch's retries ahead. They may lie all over the history,

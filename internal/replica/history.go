@@ -2,8 +2,10 @@ package replica
 
 import (
 	"errors"
+	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -25,18 +27,47 @@ func (sv *Service) ViewWithHistory(s *session.Session, id string) (state.Reader,
 	return view, nil
 }
 
-// Waiting returns the writes at up to limit places of the tentative view, from a place on. It also returns the commit that the view
-// lies on, and whether it has more.
-func (sv *Service) Waiting(s *session.Session, from, limit int) (records []Record, on bayou.CSN, more bool, err error) {
+// A WaitingWrite is a write that the tentative view has beyond its commit, with its result. Nothing of it has been decoded.
+type WaitingWrite struct {
+	bayou.Entry           // without a result if none can be shown, or the write is a later copy
+	Commit      bayou.CSN // if the result has come ahead of the log; the write may then be at two places
+	body        string
+}
+
+// Request returns nil unless the body is well formed, and this release can read it.
+func (w *WaitingWrite) Request() *booking.Request { return readable(w.body) }
+
+const workPerWaiting = 10
+
+// Waiting returns the writes at the next places of the tentative view, as many as one turn allows. It also returns the commit that
+// the view lies on, and whether it has more.
+func (sv *Service) Waiting(s *session.Session, from int) (writes []WaitingWrite, on bayou.CSN, more bool, err error) {
 	reader, err := sv.open(s, Tentative)
-	for n := from; err == nil && n < min(from+limit, sv.db.view.Len()); n++ {
-		var rec Record
-		w, _ := sv.db.view.Execution(n)
-		if k, taken := reader.Lookup(w.ID); taken && (k.Commit == 0 || bayou.CSN(k.Commit) > sv.db.view.Point().Commit) {
-			if rec, err = sv.wholeRecord(reader, w.ID, k); rec.Name == w.Name { // or else it is a later copy
-				records = append(records, rec)
-			}
+	if on = sv.db.view.Point().Commit; err != nil || from >= sv.db.view.Len() {
+		return nil, on, false, err
+	}
+	sv.forOneTurn(reader, func() bool {
+		reader.Spend(workPerWaiting)
+		writes = append(writes, sv.waitingAt(reader, from+len(writes)))
+		more = from+len(writes) < sv.db.view.Len()
+		return more
+	})
+	return writes, on, more, nil
+}
+
+func (sv *Service) waitingAt(reader state.Reader, place int) WaitingWrite {
+	w, result := sv.db.view.Execution(place)
+	found := WaitingWrite{Entry: bayou.Entry{Name: w.Name, ID: strings.Clone(w.ID)}, body: w.Body}
+	switch k, taken := reader.Lookup(w.ID); {
+	case !taken:
+	case bayou.CSN(k.Commit) > sv.db.view.Point().Commit:
+		if e, _ := sv.db.view.Receipt(bayou.CSN(k.Commit)); e.Name == w.Name {
+			found.Result, found.Commit = e.Result, bayou.CSN(k.Commit)
+		}
+	case k.Commit == 0 && k.Depth == place && !sv.db.view.IsDisplaced(place):
+		if sv.decoded.Decode(result) == nil && sv.whyPending(reader, w, sv.decoded.Cause) == "" {
+			found.Result = result
 		}
 	}
-	return records, sv.db.view.Point().Commit, from+limit < sv.db.view.Len(), err
+	return found
 }

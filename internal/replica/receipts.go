@@ -131,23 +131,29 @@ func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, 
 	if !sv.start.ready {
 		return nil, false
 	}
-	found, next := sv.db.view.Unshown(*cursor, prefix, limit)
-	for _, r := range found {
-		var kept bayou.Request
+	next, reader := *cursor, sv.db.view.Committed()
+	sv.forOneTurn(reader, func() bool {
+		var found []*bayou.Receipt
+		if found, next = sv.db.view.Unshown(next, prefix, min(limit, 1)); len(found) == 0 {
+			return false
+		}
+		r, kept := found[0], bayou.Request{}
 		if w := sv.db.log.FindTentative(r.ID); w != nil && w.Name == r.Name {
 			kept.Body = w.Body
 		}
-		rec, err := describe(sv.db.view.Committed(), r.Commit, r.Entry, kept)
+		limit--
+		rec, err := describe(reader, r.Commit, r.Entry, kept)
 		if err != nil {
-			continue // it is of a later release, and the log will say so
+			return true // it is of a later release, and the log will say so
 		}
-		for _, rec := range rec.withPrefix(sv.db.view.Committed(), prefix) {
+		for _, rec := range rec.withPrefix(reader, prefix) {
 			if !rec.Outcome.Repeats() {
 				sv.told(s, &rec.Result)
 				results = append(results, rec.Result)
 			}
 		}
-	}
+		return true
+	})
 	moved, *cursor = next != *cursor, next
 	return results, moved
 }

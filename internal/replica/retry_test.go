@@ -173,9 +173,9 @@ func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 		view, cursor := g.db.view, g.service.Cursor()
 		commit("rival", bookingT14)
 		view.Look()
-		_, cursor, _ = view.Changed(cursor, "")
+		_, cursor, _ = view.Changed(cursor, "", 1024)
 		answer, _ := g.acknowledged(ticket)
-		if news, _, _ := view.Changed(cursor, ""); answer.Outcome != schema.Booked || len(news) != 1 {
+		if news, _, _ := view.Changed(cursor, "", 1024); answer.Outcome != schema.Booked || len(news) != 1 {
 			t.Errorf("by way of %v, %d changes follow the answer %+v", vias, len(news), answer)
 		}
 	}

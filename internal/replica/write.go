@@ -189,6 +189,9 @@ func (c *WriteCall) End(err error) ([]Result, error) {
 // Accepted reports whether the call's writes are in the log.
 func (c *WriteCall) Accepted() bool { return c.accepted != nil }
 
+// Results returns what the call will be answered, once Advance has said Answered.
+func (c *WriteCall) Results() []Result { return c.results }
+
 // HasFinal reports whether the call's answer has a final result.
 func (c *WriteCall) HasFinal() bool {
 	return slices.ContainsFunc(c.results, func(r Result) bool { return r.Commit != 0 })

@@ -120,6 +120,7 @@ func (v *view) Row(id string) (schema.Row, bool) {
 	if !r.HasRow() {
 		return schema.Row{}, false
 	}
+	v.spend(workPerRow)
 	return v.rowOf(id, k, r), true
 }
 

@@ -22,6 +22,7 @@ func (v *view) LimitsOn(limits []*register.Limit, resource string) []*register.L
 	}
 	v.reads.Service(n)
 	m := v.fleet.Member(n)
+	v.spend(1 + len(v.register.Limits())/2)
 	for _, l := range v.register.Limits() {
 		if l.Binds(m.KindKey, v.names.tagLists.Keys(m.TagList)) {
 			limits = append(limits, l)
@@ -40,7 +41,7 @@ func (v *view) Booked(times []schema.Window, resource string, w schema.Window, e
 	for _, id := range also {
 		others = append(others, v.keyOf(id))
 	}
-	v.spare.claims = v.rows.appendClaims(v.spare.claims[:0], n, w, math.MaxInt)
+	v.spare.claims = v.meteredClaims(v.spare.claims[:0], n, w, math.MaxInt)
 	for _, c := range v.spare.claims {
 		if !slices.Contains(others, c.Booking) {
 			times = append(times, c.Window)

@@ -153,7 +153,10 @@ func (v *view) hasAll(resources []string) bool {
 func (v *view) Hold(id string) *Hold { return v.holds.get(id) }
 
 // Holds implements Reader.
-func (v *view) Holds() []*Hold { return v.holds.all() }
+func (v *view) Holds() []*Hold {
+	v.spend(v.holds.count * workPerRow)
+	return v.holds.all()
+}
 
 // HoldCount implements Reader.
 func (v *view) HoldCount() int { return v.holds.count }
@@ -162,6 +165,7 @@ func (v *view) HoldCount() int { return v.holds.count }
 func (v *view) HoldsOn(resource string, w schema.Window) []*Hold {
 	v.held = v.held[:0]
 	if n, ok := v.fleet.Find(resource); ok {
+		v.spend(1 + len(v.fleet.Member(n).Holds))
 		for _, ref := range v.fleet.Member(n).Holds {
 			if ref.Overlaps(w) {
 				v.held = append(v.held, v.holds.get(ref.Id))

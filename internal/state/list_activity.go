@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,12 +22,7 @@ type Activity struct {
 	// Shared differs if anybody's list may, as after an archive.
 	Shared uint64
 
-	downtimes map[downtime]fleet.Outage
-}
-
-type downtime struct {
-	fleet.Number
-	schema.Window
+	members []*fleet.Member // as the view had them; nil before the first look
 }
 
 // Activity implements Reader.
@@ -70,11 +66,8 @@ func mix(a, b uint64) uint64 {
 
 func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []uint64) Activity {
 	x, a := v.labelIndex(names.ByOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
-	a.Outages, a.downtimes = make([]bool, len(owners)), map[downtime]fleet.Outage{}
-	for n, w := range v.downtimes() {
-		a.downtimes[downtime{n, w}] = v.outageOf([]fleet.Slot{{Window: w, Resource: n}})
-	}
-	concerned := v.concerned(x, a.downtimes, last.downtimes)
+	a.Outages, a.members = make([]bool, len(owners)), append([]*fleet.Member{}, v.fleet.Members()...)
+	concerned := v.concerned(x, last.members)
 	for i, name := range owners {
 		n := x.find(name).number
 		a.Outages[i] = concerned[n]
@@ -87,21 +80,53 @@ func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []ui
 	return a
 }
 
-// concerned returns the groups that have a booking in a downtime which is not as it was.
-func (v *view) concerned(x *labelIndex, now, before map[downtime]fleet.Outage) map[int]bool {
-	groups := map[int]bool{}
-	for _, downtimes := range [...]map[downtime]fleet.Outage{now, before} {
-		for d := range downtimes {
-			if before == nil || now[d] == before[d] || int(d.Number) >= v.fleet.Len() {
-				continue
-			}
-			for _, c := range v.rows.appendClaims(nil, d.Number, d.Window, math.MaxInt) {
+// concerned returns the groups that have a booking in a downtime which is not as it was. A member never
+// changes, so only those that have been replaced need a look.
+func (v *view) concerned(x *labelIndex, before []*fleet.Member) map[int]bool {
+	groups, absent := map[int]bool{}, &fleet.Member{Resource: schema.Resource{InService: true}}
+	for n, m := range v.fleet.Members() {
+		was := absent
+		if n < len(before) {
+			was = before[n]
+		}
+		if before == nil || was == m {
+			continue
+		}
+		for w := range v.changedDowntimes(was, m) {
+			for _, c := range v.meteredClaims(nil, fleet.Number(n), w, math.MaxInt) {
 				v.spend(1)
 				groups[x.groupOf(v.rows.holder(c.Booking).Owner).number] = true
 			}
 		}
 	}
 	return groups
+}
+
+// changedDowntimes yields the times for which two versions of a resource are not out of service in the same way.
+func (v *view) changedDowntimes(was, is *fleet.Member) iter.Seq[schema.Window] {
+	return func(yield func(schema.Window) bool) {
+		if was.InService != is.InService || !is.InService && (was.Outage != is.Outage || was.Tentative != is.Tentative) {
+			yield(schema.Window{End: schema.MinuteMax})
+			return
+		}
+		old, now := was.Windows, is.Windows
+		for v.spend(1 + len(now)/windowsPerWork); len(old) > 0 && len(now) > 0 && old[0] == now[0]; {
+			old, now = old[1:], now[1:]
+		}
+		v.spend(len(old) + len(now))
+		balance := map[schema.ServiceWindow]int{} // by value, since each replay makes the tentative ones anew
+		for _, w := range old {
+			balance[*w]--
+		}
+		for _, w := range now {
+			balance[*w]++
+		}
+		for w, n := range balance {
+			if n != 0 && !yield(w.Window) {
+				return
+			}
+		}
+	}
 }
 
 // noteChange records that the commit at hand changes one of an owner's rows.

@@ -29,6 +29,7 @@ type Change struct {
 	Asked        []schema.Slot // as in a Notice
 	Cause        schema.Cause
 	By           string // who caused it, if that is known
+	Priority     uint8  // of its incident
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
 	Tentative    bool
 	Past         bool            // all its slots have ended: the new, the old, and any others that its owner may count on
@@ -81,7 +82,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		}
 		rank, past := uint64(span.Start), uint64(1)<<32
 		if f.ByPriority {
-			rank, past = rank|uint64(v.Incident(v.names.owners.Labels(c.owner).Incident).Standing())<<32, past<<8
+			rank, past = rank|uint64(v.incidentOf(c.owner).Standing())<<32, past<<8
 		}
 		if c.past = span.End <= now; c.past {
 			rank, list.Past = rank|past, list.Past+1
@@ -181,10 +182,10 @@ func (v *view) mayMatch(want schema.Labels, c finding) bool {
 func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids.Key, r ledger.Record, span schema.Window, slots []fleet.Slot)) {
 	if len(owners) > 0 && owners[0].bookings.Len() <= claimCost*v.fleet.Len() {
 		for k, r := range v.holdersIn(owners) {
-			if !r.Is(ledger.Several) && !v.fleet.Member(r.FirstSlot().Resource).DownDuring(schema.Window{Start: r.Start, End: schema.MinuteMax}) {
+			if !r.Is(ledger.Several) && !v.isDown(r.FirstSlot().Resource, schema.Window{Start: r.Start, End: schema.MinuteMax}) {
 				continue
 			}
-			stranded := func(g fleet.Slot) bool { return g.Overlaps(within) && v.fleet.Member(g.Resource).DownDuring(g.Window) }
+			stranded := func(g fleet.Slot) bool { return g.Overlaps(within) && v.isDown(g.Resource, g.Window) }
 			if slots := v.slotsOf(k, r); slices.ContainsFunc(slots, stranded) {
 				f(k, r, fleet.SpanOf(slots), slots)
 			}
@@ -194,7 +195,7 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 	var claims []calendar.Claim
 	one, seen := make([]fleet.Slot, 1), map[ids.Key]bool{}
 	for n, w := range v.downtimes() {
-		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
+		claims = v.meteredClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
 			if v.spend(workPerRow); !c.Overlaps(within) {
 				continue
@@ -235,12 +236,19 @@ func (v *view) postingsIn(s selection) iter.Seq[posting] {
 	}
 }
 
+// workPerChange is what it takes to spell one out.
+const workPerChange = 10
+
 func (v *view) spell(found finding) Change {
 	k, labels := found.key, v.names.owners.Labels(found.owner)
 	n := v.notice(k, labels.Owner)
+	v.spend(workPerChange + len(n.Answers))
 	c := Change{
 		Booking: v.names.ids.ID(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
 		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head, Told: v.telling(found),
+	}
+	if i := v.incidentOf(found.owner); i != nil {
+		c.Priority = i.Priority
 	}
 	var out fleet.Outage
 	if status, now := v.standingFor(k, labels.Owner); status != 0 {

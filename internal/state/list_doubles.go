@@ -80,8 +80,8 @@ func (d *Doubles) numberOf(k ids.Key) string { return schema.Undoubled(d.v.numbe
 func (d *Doubles) ownerOf(k ids.Key) string { return d.v.names.owners.Name(d.v.rows.holder(k).Owner) }
 
 func (d *Doubles) add(k ids.Key, l schema.Labels) {
-	number := d.numberOf(k)
-	if number != d.v.numberOf(k) {
+	number := strings.Clone(d.numberOf(k))
+	if d.v.spendOnNames(number); number != d.v.numberOf(k) {
 		name := string(schema.AppendRequestName(nil, l.Incident, number))
 		if filler, fills := d.v.rival(&schema.Row{Labels: l, Request: number}, true); fills && d.marked[name] == nil {
 			d.marked[name] = []ids.Key{filler}
@@ -181,9 +181,9 @@ func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int)
 
 func (d *Doubles) selects(f UnfilledFilter, k ids.Key) bool {
 	r := d.v.rows.holder(k)
-	l := d.v.names.owners.Labels(r.Owner)
+	d.v.spendOnNames(f.Crew, f.Incident, f.Kind)
 	has := func(kind names.LabelKind) bool {
-		return names.KeyOf(f.Labels, kind) == "" || names.KeyOf(f.Labels, kind) == names.KeyOf(l, kind)
+		return names.KeyOf(f.Labels, kind) == "" || names.KeyOf(f.Labels, kind) == d.v.names.owners.Key(r.Owner, kind)
 	}
 	ofKind := func(g fleet.Slot) bool {
 		return f.Kind == "" || d.v.fleet.Member(g.Resource).KindKey == fold.Key(f.Kind)
@@ -220,6 +220,7 @@ func withBooking(bookings []string, id string) []string {
 // MayFill returns the other bookings that go with a request, and have time that it needs.
 func (d *Doubles) MayFill(u *Unfilled) (bookings []string) {
 	number := schema.Undoubled(u.Request)
+	d.v.spendOnNames(number, u.Incident)
 	for _, s := range d.stints(append(d.owned(u.Owner, number), d.marked[string(schema.AppendRequestName(nil, u.Incident, number))]...)) {
 		if s.booking != u.Booking && slices.ContainsFunc(u.Asked, func(need schema.Slot) bool { return need.Overlaps(s.Window) }) {
 			bookings = withBooking(bookings, s.booking)

@@ -3,6 +3,7 @@ package state
 import (
 	"strings"
 
+	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
@@ -39,7 +40,8 @@ func (x *numberIndex) addRows(t *Tables) {
 	for k := range t.ledger.WithPart(ledger.Requests, func() { t.spend(workPerPage * workPerRow) }) {
 		if r := t.holder(k); r.Is(ledger.Active) {
 			x.file(&t.view, k, r.Owner)
-			t.spend(2 * workPerRow)
+			t.spend(workPerRow)
+			t.spendOnNumber(k)
 		}
 	}
 }
@@ -58,20 +60,25 @@ func (v *view) numberIndex() *numberIndex {
 	}
 	// Other readers may take some meanwhile. They move only the last, which this one has passed.
 	for i := len(x.unfiled) - 1; i >= 0; i = min(i, len(x.unfiled)) - 1 {
-		if noted := x.unfiled[i]; committed.rows.record(noted.Key).IsBooking() { // or else these tables are older than its commit
+		noted := x.unfiled[i]
+		if committed.rows.record(noted.Key).IsBooking() { // or else these tables are older than its commit
 			x.file(committed, noted.Key, noted.Owner)
 			x.unfiled[i] = x.unfiled[len(x.unfiled)-1]
 			x.unfiled = x.unfiled[:len(x.unfiled)-1]
 		}
-		v.spend(workPerRow)
+		v.spendOnNumber(noted.Key)
 	}
 	if o, overlaid := v.rows.(*Overlay); overlaid {
 		for k, r := range o.ownHolders(anyOrder) {
 			x.file(v, k, r.Owner)
-			v.spend(workPerRow)
+			v.spendOnNumber(k)
 		}
 	}
 	return x
+}
+
+func (v *view) spendOnNumber(k ids.Key) {
+	v.spend(workPerRow + fold.Cost(v.rows.extra(ledger.Requests, k)))
 }
 
 func (x *numberIndex) file(v *view, k ids.Key, o names.Owner) {

@@ -71,7 +71,7 @@ func (l *slotLengths) note(n fleet.Number, w schema.Window) {
 }
 
 func (l *slotLengths) mayReach(s ledger.SlotRef, m schema.Minute) bool {
-	return s.Start+(*l)[s.Resource] > m
+	return uint64(s.Start)+uint64((*l)[s.Resource]) > uint64(m)
 }
 
 func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []fleet.Slot) {

@@ -49,7 +49,11 @@ func (v *view) postings(yield func(posting) bool) {
 			}
 		}
 	}
-	v.rows.ownPostings()(yield)
+	for p := range v.rows.ownPostings() {
+		if v.spend(1); !yield(p) {
+			return
+		}
+	}
 }
 
 func (t *Tables) holder(k ids.Key) ledger.Record {

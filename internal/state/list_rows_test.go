@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/expect"
 	"emberline/internal/schema"
 	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
@@ -55,4 +56,19 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 			t.Errorf("%d of %d bookings are listed, and a page reads %d chunks", len(got), len(want), read)
 		}
 	}
+}
+
+func TestAnOpenEndedBookingHidesNoFarOne(t *testing.T) {
+	s := New()
+	commit(t, s, put("T"))
+	endless := commit(t, s, book(schema.Slot{Resource: "T", Window: schema.Window{Start: 60, End: schema.MinuteMax}}))
+	const far = 135_000_000 // in the year 2226
+	list := func() int {
+		page, _ := s.Bookings(Filter{Window: schema.Window{Start: far + 30, End: schema.MinuteMax}, Steady: true}, paging.Cursor{}, 9)
+		return len(page)
+	}
+	expect.Equal(t, "the open-ended one", list(), 1)
+	commit(t, s, edit(endless))
+	commit(t, s, book(slotOf("T", far)))
+	expect.Equal(t, "the far one", list(), 1)
 }

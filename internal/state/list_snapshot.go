@@ -3,21 +3,31 @@ package state
 import (
 	"maps"
 	"slices"
+
+	"emberline/internal/fold"
+	"emberline/internal/schema"
+	"emberline/internal/state/calendar"
+	"emberline/internal/state/fleet"
 )
 
-// Some lists look at a number of rows that grows with the data, and whoever reads holds up all who write. So the lists report
-// their work to a Meter as they go. The reader can then give up a list that turns out to be long, and read it again from a
+// Some reads look at a number of rows that grows with the data, and whoever reads holds up all who write. So a Reader reports
+// its work to a Meter as it goes. The caller can then give up a read that turns out to be long, and do it again on a
 // snapshot, making way for others whenever the meter is called. journal/long-reads.md has the reasons and the figures.
 
-// A Meter is told of the work that a list is about to do, in units of about 100 ns. It may panic to end the list.
-// If the list is read from a snapshot, all other views may be read and changed before it returns.
+// A Meter is told of the work that a read does, in units of about 100 ns. It may panic to end the read.
+// If that is of a snapshot, all other views may be read and changed before it returns.
 type Meter func(work int)
+
+// TurnWork is the most that a read does in one turn at the lock, which is about 3 ms.
+const TurnWork = 30_000
 
 // These are the usual amounts of work.
 const (
 	workPerPage  = 4 // of keys that are read in order
 	workPerRow   = 3 // that lies at random in memory
 	workPerBatch = 2500
+
+	windowsPerWork = 16 // service windows or holds that are passed over
 )
 
 // SetMeter implements Reader.
@@ -32,6 +42,29 @@ func (v *view) spend(work int) {
 		v.names.meter = nil // for those who read while it has paused
 		m(work)
 		v.names.meter = m
+	}
+}
+
+// spendOnNames charges for folding them, if anybody counts.
+func (v *view) spendOnNames(names ...string) {
+	if v.names.meter != nil {
+		v.spend(1 + fold.Cost(names...))
+	}
+}
+
+// meteredClaims is rows.appendClaims for a limit that may be high.
+func (v *view) meteredClaims(claims []calendar.Claim, n fleet.Number, w schema.Window, limit int) []calendar.Claim {
+	const claimsAtOnce = 1024
+	for {
+		had := len(claims)
+		claims = v.rows.appendClaims(claims, n, w, min(limit, claimsAtOnce))
+		found := len(claims) - had
+		if v.spend(1 + found/2); found < claimsAtOnce {
+			return claims
+		}
+		if w.Start, limit = claims[len(claims)-1].End, limit-found; w.Start >= w.End {
+			return claims
+		}
 	}
 }
 

@@ -23,7 +23,8 @@ type Unfilled struct {
 	schema.Labels
 	schema.Shortage // its Booking is that book
 	Tentative       bool
-	Priority        uint8 // of its incident
+	Priority        uint8              // of its incident
+	Registered      *register.Incident // that its label stands for, or nil
 }
 
 // An UnfilledFilter selects requests. What is empty matches any.
@@ -64,8 +65,7 @@ func (v *view) Unfilled(f UnfilledFilter, now schema.Minute, after paging.Cursor
 	for w := range s.byPriority(after) {
 		first, known := described[w.Item.request]
 		if !known {
-			s.spend(1 + fold.Work(s.names.owners.Labels(w.Item.owner).Incident, s.rows.extra(ledger.Requests, w.Item.book)))
-			if s.isFilled(w.Item) {
+			if s.spend(1); s.isFilled(w.Item) {
 				continue
 			}
 			first = s.describing(w.Item.request)
@@ -115,7 +115,7 @@ func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[
 					}
 					has, known := standings[w.Item.owner]
 					if !known {
-						has = s.view.Incident(s.names.owners.Labels(w.Item.owner).Incident).Standing()
+						has = s.incidentOf(w.Item.owner).Standing()
 						standings[w.Item.owner] = has
 					}
 					if w.Rank |= uint64(standing+1) % (register.PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
@@ -141,6 +141,7 @@ func (s *unfilledSearch) inOrder(after paging.Cursor) iter.Seq[paging.Ranked[*sh
 			if len(tied) > 0 && tied[0].Rank != w.rank && !flush() {
 				return
 			}
+			s.spend(2)
 			if id := s.names.ids.ID(w.book); w.rank > after.Rank || id > after.Tie {
 				tied = append(tied, paging.Ranked[*shortageSummary]{Cursor: paging.Cursor{Rank: w.rank, Tie: id}, Item: w})
 			}
@@ -180,10 +181,13 @@ func (s *unfilledSearch) addLoose(w *looseShortage) {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
 	if request := w.request; w.kinds == 0 {
+		s.spend(workPerShortage / 4)
+		s.foldAhead(&w.shortageRow, new(schema.Shortage))
 		w.shortageSummary = s.summarize(s.index, &w.shortageRow, new(schema.Shortage))
 		w.request = cmp.Or(request, w.request)
 		w.kinds, w.sibling = math.MaxUint32, ids.None // the summary outlasts this index and this fleet
 	}
+	s.spend(1)
 	s.loose, s.byHash[w.request] = append(s.loose, w), append(s.byHash[w.request], w)
 }
 
@@ -292,8 +296,10 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		if read[name] {
 			return
 		}
+		number, labels := strings.Clone(s.numberOf(w.book)), s.names.owners.Labels(w.owner)
 		s.spend(workPerShortage)
-		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.Labels(w.owner))
+		s.spendOnNames(number, labels.Incident)
+		q := s.Request(number, labels)
 		read[name] = q.IsStored()
 		for _, q.Shortage = range append(q.Others, q.Shortage) {
 			// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
@@ -321,7 +327,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 func (s *unfilledSearch) describing(request uint64) *openRow {
 	ofKind := func(slot schema.Slot) bool {
 		kind, _ := s.kindAsked(slot)
-		s.spend(1 + fold.Work(slot.Resource))
+		s.spendOnNames(slot.Resource)
 		return kind == s.Kind
 	}
 	for _, q := range s.open(request) {
@@ -337,8 +343,8 @@ func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
 	number := strings.Clone(s.numberOf(q.book))
 	rival, filled := s.rival(&schema.Row{Labels: q.Labels, Request: number}, true)
 	u = &Unfilled{Request: number, Labels: q.Labels, Shortage: q.Shortage, Tentative: q.Setter != "" || rival != ids.None}
-	if i := s.view.Incident(q.Labels.Incident); i != nil {
-		u.Priority = i.Priority
+	if u.Registered = s.incidentOf(q.labels); u.Registered != nil {
+		u.Priority = u.Registered.Priority
 	}
 	return u, filled
 }

@@ -84,8 +84,15 @@ func (t *Tables) shortageIndex(now schema.Minute, more int) *shortageIndex {
 	var scratch schema.Shortage
 	for ; len(x.batches) < len(t.shortages.Places()) && more > 0; more-- {
 		n := len(x.batches)
+		batch := t.ledger.File.Get(t.shortages.Places()[n])
+		for w := range shortageRows(batch) { // the index is shared, so a read can't pause once it has begun to add a batch
+			t.foldAhead(&w, &scratch)
+		}
+		if len(x.batches) != n {
+			continue // another read has added it meanwhile
+		}
 		x.batches = append(x.batches, t.shortages.Places()[n])
-		for w := range shortageRows(t.ledger.File.Get(x.batches[n])) {
+		for w := range shortageRows(batch) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
 				if scratch.Booking == "" {
@@ -113,6 +120,16 @@ func (x *shortageIndex) kindSet(kindKey string) kindSet {
 		x.kinds[string([]byte(kindKey))] = 1 << (len(x.kinds) % 32)
 	}
 	return x.kinds[kindKey]
+}
+
+// foldAhead charges for the names that summarize folds, which package fold then remembers.
+func (v *view) foldAhead(row *shortageRow, w *schema.Shortage) {
+	in := schema.ReadRow(row.fields)
+	in.Shortage(w)
+	v.spendOnNames(v.names.owners.Labels(row.owner).Incident, v.rows.extra(ledger.Requests, row.booking))
+	for _, slot := range w.Asked {
+		v.spendOnNames(slot.Resource)
+	}
 }
 
 func (v *view) summarize(x *shortageIndex, row *shortageRow, w *schema.Shortage) shortageSummary {
@@ -146,7 +163,7 @@ func (v *view) kindAsked(s schema.Slot) (kind string, known bool) {
 	if s.Choice != 0 {
 		return fold.Key(s.Resource), true
 	}
-	id, _ := v.Spelling(s.Resource)
+	id, _ := v.fleet.Spelling(s.Resource)
 	if n, ok := v.fleet.Find(id); ok {
 		return v.fleet.Member(n).KindKey, true
 	}

@@ -25,11 +25,12 @@ func (v *view) eachOutage(slots []fleet.Slot, f func(fleet.Outage, *schema.Servi
 	for _, g := range slots {
 		v.reads.Place(g.Resource)
 		m := v.fleet.Member(g.Resource)
-		if !m.InService {
+		if v.spend(len(m.Windows) / windowsPerWork); !m.InService {
 			f(fleet.Outage{Hash: m.Outage.Hash, By: m.Outage.By, Tentative: m.Tentative}, nil)
 		}
 		for _, w := range m.Windows {
 			if w.Overlaps(g.Window) {
+				v.spend(2)
 				f(fleet.Outage{Hash: schema.NameHash(w.ID), By: v.names.owners.Intern(w.By), Tentative: w.Tentative}, w)
 			}
 		}
@@ -91,6 +92,12 @@ func (v *view) outageIsMixed(k ids.Key, out fleet.Outage) bool {
 	}
 	_, noticed := o.board[k]
 	return noticed || o.version(k) != nil || o.base.outageOf(o.base.slotsOf(k, o.base.record(k))).Hash != out.Hash
+}
+
+func (v *view) isDown(n fleet.Number, w schema.Window) bool {
+	m := v.fleet.Member(n)
+	v.spend(len(m.Windows) / windowsPerWork)
+	return m.DownDuring(w)
 }
 
 // downtimes yields the times at which resources are out of service.

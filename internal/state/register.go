@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/names"
 	"emberline/internal/state/register"
 	"emberline/internal/state/tape"
 )
@@ -14,7 +15,25 @@ import (
 // The register's rows are few and seldom change, so a change counts as one to everything in a Footprint, and no read of them is noted.
 
 // Incident implements Reader.
-func (v *view) Incident(name string) *register.Incident { return v.register.Incident(name) }
+func (v *view) Incident(name string) *register.Incident {
+	v.spendOnNames(name)
+	return v.register.Incident(name)
+}
+
+// IncidentOf implements Reader.
+func (v *view) IncidentOf(booking string) *register.Incident {
+	_, r := v.find(booking)
+	return v.incidentOf(r.Owner)
+}
+
+// incidentOf folds no name that is slow to fold.
+func (v *view) incidentOf(o names.Owner) *register.Incident {
+	if len(v.register.Incidents()) == 0 {
+		return nil
+	}
+	v.spend(workPerRow)
+	return v.register.IncidentByKey(v.names.owners.Key(o, names.ByIncident))
+}
 
 // Incidents implements Reader.
 func (v *view) Incidents() []*register.Incident { return v.register.Incidents() }

@@ -115,6 +115,7 @@ func (v *view) mayFill(row *schema.Row, anyCase bool) [5]ids.Key {
 
 func (v *view) rival(row *schema.Row, anyCase bool) (rival ids.Key, fills bool) {
 	rival = ids.None
+	v.spendOnNames(row.Incident, row.Request)
 	for _, k := range v.mayFill(row, anyCase) {
 		switch {
 		case k == ids.None || k == v.keyOf(row.ID):
@@ -130,8 +131,12 @@ func (v *view) rival(row *schema.Row, anyCase bool) (rival ids.Key, fills bool) 
 // serves reports whether a booking is active for an incident. One that is archived doesn't count, since only voters know of it.
 func (v *view) serves(k ids.Key, incident string) bool {
 	r := v.rows.holder(k)
-	return r.Is(ledger.Active) && r.Status == schema.StatusActive && fold.Same(v.names.owners.Labels(r.Owner).Incident, incident) &&
-		(v.season.Before == 0 || fleet.EndOf(v.slotsOf(k, r)) > v.season.Before)
+	if !r.Is(ledger.Active) || r.Status != schema.StatusActive {
+		return false
+	}
+	own := v.names.owners.Labels(r.Owner).Incident
+	v.spendOnNames(own, incident)
+	return fold.Same(own, incident) && (v.season.Before == 0 || fleet.EndOf(v.slotsOf(k, r)) > v.season.Before)
 }
 
 // clearRequest is for a row that has come ahead of the log. If another booking fills its request, the one

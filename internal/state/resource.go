@@ -42,6 +42,7 @@ func (v *view) putResourceAt(n fleet.Number, has bool, r *schema.Resource, id, b
 
 // Sighted implements Reader.
 func (v *view) Sighted(resource string) uint32 {
+	v.spend(2)
 	in := schema.ReadRow(v.rows.extra(ledger.Reports, v.keyOf(orderID(schema.Target{Table: schema.ResourceTable, ID: resource}))))
 	return in.Uint32()
 }

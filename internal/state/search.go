@@ -127,6 +127,7 @@ func (s *Search) next() (Candidate, bool) {
 	v := s.view
 	for s.widen(); len(s.waiting) > 0; s.widen() {
 		n := s.pop()
+		v.spend(2)
 		if s.steps += stepsPerPop; s.excludes(n.resource, n.tags) {
 			s.sift()
 			continue
@@ -134,7 +135,7 @@ func (s *Search) next() (Candidate, bool) {
 		s.steps += stepsPerCheck
 		if v.rows.claimant(n.resource, s.window, s.self) == ids.None || s.except != nil && !v.claimed(n.resource, s.window, s.except) {
 			m := v.fleet.Member(n.resource)
-			if s.steps += len(m.Windows) / 2; m.DownDuring(s.window) {
+			if s.steps += len(m.Windows) / 2; v.isDown(n.resource, s.window) {
 				continue
 			}
 			s.reached, s.last = n.distance, n.tags

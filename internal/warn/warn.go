@@ -6,7 +6,6 @@
 package warn
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/register"
 )
 
@@ -51,8 +51,14 @@ const (
 	journeyMax = 3 * 24 * 60
 )
 
-// workPerClaim is what it takes to find the incident of one, in the units of a state.Meter.
-const workPerClaim = 6
+// These are in the units of a state.Meter.
+const (
+	workPerWarning  = 20
+	workPerIncident = 2 // whose name is compared with a label
+)
+
+// A finder is told where each warning starts. It calls spell, at once, only for those that it wants.
+type finder func(start schema.Minute, spell func() Warning)
 
 // OfBooking returns the warnings about one booking, unless it has ended.
 func OfBooking(view state.Reader, id string) (warnings []Warning) {
@@ -69,43 +75,55 @@ func OfBooking(view state.Reader, id string) (warnings []Warning) {
 	}
 	for _, s := range row.Slots {
 		unit, _, _ := view.Resource(s.Resource)
-		for _, w := range ofUnit(view, &unit, s.Window) {
+		ofUnit(view, &unit, s.Window, "", func(_ schema.Minute, spell func() Warning) {
+			w := spell()
 			same := func(o Warning) bool { return o.Text == w.Text }
-			if slices.Contains(w.Bookings, id) && !slices.ContainsFunc(warnings, same) {
+			if view.Spend(len(warnings)); slices.Contains(w.Bookings, id) && !slices.ContainsFunc(warnings, same) {
 				warnings = append(warnings, w)
 			}
-		}
+		})
 	}
 	return warnings
 }
 
-// All returns the warnings about the calendars of all units during a window, by start.
-func All(view state.Reader, during schema.Window) (warnings []Warning) {
+// First returns the first warnings about the calendars of all units during a window, by start, and counts the rest.
+// The kind may be empty for both.
+func First(view state.Reader, during schema.Window, kind Kind, limit int) (warnings []Warning, more int) {
 	const unitsAtOnce = 256
+	list, count := paging.New(paging.Cursor{}, limit, func(*Warning) string { return "" }), 0
+	found := func(start schema.Minute, spell func() Warning) {
+		if count++; list.Wants(uint64(start)<<32 | uint64(count)) {
+			list.Add(uint64(start)<<32|uint64(count), new(spell()))
+		}
+	}
 	for after := ""; len(view.Incidents())+len(view.Limits()) > 0; {
 		units := view.Resources(after, unitsAtOnce)
 		if len(units) == 0 {
 			break
 		}
 		for i := range units {
-			view.Spend(1)
-			warnings = append(warnings, ofUnit(view, &units[i], during)...)
+			ofUnit(view, &units[i], during, kind, found)
 		}
 		after = units[len(units)-1].ID
 	}
-	slices.SortStableFunc(warnings, func(a, b Warning) int { return cmp.Compare(a.Start, b.Start) })
-	return warnings
+	page, _ := list.Page()
+	for _, w := range page {
+		warnings = append(warnings, *w)
+	}
+	return warnings, count - len(page)
 }
 
-func ofUnit(view state.Reader, unit *schema.Resource, during schema.Window) []Warning {
-	return append(journeys(view, unit, during), excesses(view, unit.ID, during)...)
+func ofUnit(view state.Reader, unit *schema.Resource, during schema.Window, kind Kind, found finder) {
+	if kind != OverLimit && len(view.Incidents()) > 1 {
+		journeys(view, unit, during, found)
+	}
+	if kind != TooFar {
+		excesses(view, unit.ID, during, found)
+	}
 }
 
 // journeys looks at each two slots of a unit that follow each other, if either overlaps a window.
-func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (warnings []Warning) {
-	if len(view.Incidents()) < 2 {
-		return nil
-	}
+func journeys(view state.Reader, unit *schema.Resource, during schema.Window, found finder) {
 	speed, ok := condition.NumberIn(unit.Attributes.Get(SpeedAttribute))
 	if !ok || speed < 1 {
 		speed = speedDefaultKMH
@@ -113,22 +131,22 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window) (w
 	var last state.Claim
 	var from *register.Incident
 	for _, c := range view.Claims(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
-		view.Spend(workPerClaim)
-		row, _ := view.Row(c.Booking)
-		to := view.Incident(row.Incident)
+		to := view.IncidentOf(c.Booking)
 		if from != nil && to != nil && from != to && (last.Overlaps(during) || c.Overlaps(during)) {
 			metres := from.At.Vector().DistanceTo(to.At.Vector()).Metres()
 			if takes, has := schema.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
-				warnings = append(warnings, Warning{
-					Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
-					Text: fmt.Sprintf("%s has %s from %s to travel %d km from %s to %s, which takes %s at %g km/h.",
-						unit.ID, length(has), moment(last.End), (metres+500)/1000, from.Name, to.Name, length(takes), speed),
+				found(last.End, func() Warning {
+					view.Spend(workPerWarning)
+					return Warning{
+						Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
+						Text: fmt.Sprintf("%s has %s from %s to travel %d km from %s to %s, which takes %s at %g km/h.",
+							unit.ID, length(has), moment(last.End), (metres+500)/1000, from.Name, to.Name, length(takes), speed),
+					}
 				})
 			}
 		}
 		last, from = c, to
 	}
-	return warnings
 }
 
 func length(m schema.Minute) string {
@@ -142,10 +160,13 @@ func length(m schema.Minute) string {
 }
 
 // excesses gives one warning for each limit and each run of slots that pass it, of those that overlap a window.
-func excesses(view state.Reader, unit string, during schema.Window) (warnings []Warning) {
+func excesses(view state.Reader, unit string, during schema.Window, found finder) {
 	for _, l := range view.LimitsOn(nil, unit) {
 		reach := schema.DutyReach(during, l.Per, view.Season().Before)
 		load := schema.WorkloadOf(view.Booked(nil, unit, reach, "", nil), reach)
+		if most, _ := load.Peak(during, l.Per); most <= l.Most {
+			continue
+		}
 		var worst []Warning
 		for _, stretch := range load {
 			if stretch = (schema.Window{Start: max(stretch.Start, during.Start), End: min(stretch.End, during.End)}); stretch.Start >= stretch.End {
@@ -165,17 +186,22 @@ func excesses(view state.Reader, unit string, during schema.Window) (warnings []
 			}
 		}
 		for _, w := range worst {
-			for _, c := range view.Claims(unit, w.Window, math.MaxInt) {
-				if view.Spend(workPerClaim); !slices.Contains(w.Bookings, c.Booking) {
-					w.Bookings = append(w.Bookings, c.Booking)
-				}
-			}
-			w.Text = fmt.Sprintf("%s is booked for %s hours in the %s from %s, which is %s more than the duty limit %s allows.",
-				unit, (l.Most + w.Excess).Hours(), l.Per.Hours(), moment(w.Start), w.Excess.Hours(), l)
-			warnings = append(warnings, w)
+			found(w.Start, func() Warning { return spellExcess(view, w, l) })
 		}
 	}
-	return warnings
+}
+
+func spellExcess(view state.Reader, w Warning, l *register.Limit) Warning {
+	listed := map[string]bool{}
+	for _, c := range view.Claims(w.Resource, w.Window, math.MaxInt) {
+		if view.Spend(1); !listed[c.Booking] {
+			w.Bookings, listed[c.Booking] = append(w.Bookings, c.Booking), true
+		}
+	}
+	view.Spend(workPerWarning)
+	w.Text = fmt.Sprintf("%s is booked for %s hours in the %s from %s, which is %s more than the duty limit %s allows.",
+		w.Resource, (l.Most + w.Excess).Hours(), l.Per.Hours(), moment(w.Start), w.Excess.Hours(), l)
+	return w
 }
 
 func moment(m schema.Minute) string { return m.Time().Format(time.RFC3339) }
@@ -185,6 +211,7 @@ func OfIncident(view state.Reader, name string) *Warning {
 	if strings.TrimSpace(name) == "" || len(view.Incidents()) == 0 || view.Incident(name) != nil {
 		return nil
 	}
+	view.Spend(workPerIncident * len(view.Incidents()))
 	w := &Warning{Kind: UnknownIncident, Text: fmt.Sprintf("The incident %q is not registered.", name), Nearest: nearestNames(view.Incidents(), name)}
 	if len(w.Nearest) > 0 {
 		w.Text += " Did you mean " + strings.Join(w.Nearest, " or ") + "?"

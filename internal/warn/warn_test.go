@@ -64,18 +64,18 @@ func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 	first := o.book("Cedar", 1000, 1100)
 	o.book("oak", 1130, 1200)
 	last := o.book("Cedar", 1267, 1300)
-	expect(t, All(o, always))
+	expect(t, all(o, always))
 	o.register("Cedar", 44)
 	o.register("Oak", 45) // 111 km, or 66 minutes
-	expect(t, All(o, always), "too_far [w:2 w:3] 1100-1130 by 36")
+	expect(t, all(o, always), "too_far [w:2 w:3] 1100-1130 by 36")
 	expect(t, OfBooking(o, first), "too_far [w:2 w:3] 1100-1130 by 36")
-	if text := All(o, always)[0].Text; !strings.Contains(text, "has 30 minutes from") || !strings.Contains(text, "takes 1.1 hours at") {
+	if text := all(o, always)[0].Text; !strings.Contains(text, "has 30 minutes from") || !strings.Contains(text, "takes 1.1 hours at") {
 		t.Errorf("it says: %s", text)
 	}
 	expect(t, OfBooking(o, last))
-	expect(t, All(o, schema.Window{Start: 1200, End: 2000}))
+	expect(t, all(o, schema.Window{Start: 1200, End: 2000}))
 	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{ID: "T", Kind: "tender", Attributes: schema.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
-	expect(t, All(o, always))
+	expect(t, all(o, always))
 }
 
 func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
@@ -85,11 +85,11 @@ func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
 	second := o.book("", 1100, 1170)
 	within := o.book("", 2000, 2100)
 	o.book("", 5000, 5101)
-	expect(t, All(o, always), "over_limit [w:3 w:4] 1000-1300 by 30", "over_limit [w:6] 5000-5300 by 1")
+	expect(t, all(o, always), "over_limit [w:3 w:4] 1000-1300 by 30", "over_limit [w:6] 5000-5300 by 1")
 	expect(t, OfBooking(o, second), "over_limit [w:3 w:4] 1000-1300 by 30")
 	expect(t, OfBooking(o, within))
 	o.do(booking.Request{Op: booking.Cancel, Booking: second})
-	expect(t, All(o, always), "over_limit [w:6] 5000-5300 by 1")
+	expect(t, all(o, always), "over_limit [w:6] 5000-5300 by 1")
 }
 
 func TestAnUnknownIncidentGetsTheNearestNames(t *testing.T) {
@@ -110,4 +110,9 @@ func TestAnUnknownIncidentGetsTheNearestNames(t *testing.T) {
 	expect(t, OfBooking(o, o.book("CEDAR  creek", 1000, 1010)))
 	expect(t, OfBooking(o, o.book("", 1010, 1020)))
 	expect(t, OfBooking(o, o.book("Ceder", 1020, 1030)), "unknown_incident [w:8] 0-0 by 0")
+}
+
+func all(view state.Reader, during schema.Window) []Warning {
+	warnings, _ := First(view, during, "", 100)
+	return warnings
 }

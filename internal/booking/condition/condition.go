@@ -6,7 +6,7 @@
 //  3. What is remembered alters no result. A write is charged as if it were the first to ask.
 //  4. The costs decide `too_costly`, so they can change only with the rules level.
 //
-// The rules evaluate through an Evaluator, which charges their budget. Admits is for reads, which have none.
+// The rules evaluate through an Evaluator, which charges their budget. Reads do so through a Screen.
 package condition
 
 import (
@@ -120,12 +120,6 @@ func CheckWhere(where string) error { return whereOf(where).err }
 
 // ReadsAttributes reports whether a `where` names an attribute.
 func ReadsAttributes(where string) bool { return whereOf(where).reads&readsAttributes != 0 }
-
-// Admits reports whether the `where` of a search is true of a resource at some distance.
-func Admits(where string, r *schema.Resource, distance geo.Distance) bool {
-	admits, _ := whereOf(where).admits(&candidate{Resource: r, distance: distance})
-	return admits
-}
 
 // admits reports whether the condition is true of c, and what it cost to find out.
 // An error counts as false. A cost above costMax means that there is no answer.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"emberline/internal/fold"
 	"emberline/internal/schema"
@@ -57,10 +56,9 @@ func LabelKey(label string) string {
 
 // foldNew adds the keys of the latest owners.
 func (t *Owners) foldNew() {
-	beyondASCII := func(r rune) bool { return r >= utf8.RuneSelf }
 	for int(t.keys.upTo) < t.names.Len() {
 		t.keys.upTo++
-		if l := t.Labels(t.keys.upTo); strings.ContainsFunc(l.Crew, beyondASCII) || strings.ContainsFunc(l.Incident, beyondASCII) {
+		if l := t.Labels(t.keys.upTo); fold.Cost(l.Crew, l.Incident) > 0 {
 			t.keys.slow = append(t.keys.slow, foldedLabels{t.keys.upTo, strings.Clone(LabelKey(l.Crew)), strings.Clone(LabelKey(l.Incident))})
 		}
 	}

@@ -24,7 +24,12 @@ func (r *Register) Incident(name string) *Incident {
 	if len(r.incidents) == 0 {
 		return nil
 	}
-	_, i := findEntry(r.incidents, IncidentKey(name))
+	return r.IncidentByKey(IncidentKey(name))
+}
+
+// IncidentByKey is Incident for a label's IncidentKey.
+func (r *Register) IncidentByKey(key string) *Incident {
+	_, i := findEntry(r.incidents, key)
 	return i
 }
 

@@ -31,12 +31,13 @@ async function load() {
   /** @type {Happening[]} */
   let waiting = [];
   let more = true;
-  while (more && final.length < wanted) {
+  for (let cursor = after; more && final.length + waiting.length < wanted;) {
     /** @type {HappeningsPage & { forgotten?: boolean }} */
-    const { happenings, commit: through, next, forgotten } = await get('/v1/history', { ...params, after, limit: PAGE });
+    const { happenings, commit: through, next, forgotten } = await get('/v1/history', { ...params, after: cursor, limit: PAGE });
     partial ||= forgotten;
     const isRead = (/** @type {Happening} */ { commit = Infinity }) => commit <= through;
-    [final, waiting, after, more] = [[...final, ...happenings.filter(isRead)], happenings.filter((each) => !isRead(each)), through, Boolean(next)];
+    [final, waiting] = [[...final, ...happenings.filter(isRead)], [...waiting, ...happenings.filter((each) => !isRead(each))]];
+    [after, cursor, more] = [through, next, Boolean(next)];
   }
   read = { key, final, after, partial };
   const all = [...final, ...waiting];
