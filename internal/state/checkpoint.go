@@ -25,7 +25,7 @@ var errCheckpoint = errors.New("state: malformed checkpoint, or one of another v
 // WriteCheckpoint writes a copy of the state's memory and of its spill file, which only LoadCheckpoint can read.
 func (t *Tables) WriteCheckpoint(w io.Writer) error {
 	out := tape.NewWriter(w)
-	transferTables(out, t)
+	transferTables(out, t.withoutCrowds())
 	return out.Close()
 }
 

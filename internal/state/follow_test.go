@@ -52,7 +52,7 @@ func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 			k, r := s.find(id)
 			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(ledger.Orders, k), s.reach(k, r),
 				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id), s.extra(ledger.Requests, s.keyOf(string(schema.AppendRequestName(nil, "", row.Request)))))
-			for h := range heads(s.notices(k)) {
+			for h := range heads(s.posting(k).text()) {
 				all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 			}
 		}

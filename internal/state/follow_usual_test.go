@@ -135,7 +135,7 @@ func (d *drawer) portray(s *Tables, settled bool) (all []any) {
 		rival, _ := s.Rival(&schema.Row{ID: "other", Labels: row.Labels, Request: cmp.Or(row.Request, id)}, true)
 		all = append(all, id, row, s.Standing(id), s.TakenBy(id), s.reach(k, r), s.LostPart(id), s.History(id), rival,
 			q.Labels, q.Shortage, append([]schema.KeptWord(nil), q.Words...), s.Notice(id, "ana"), s.Notice(id, "bo"))
-		for h := range heads(s.notices(k)) {
+		for h := range heads(s.posting(k).text()) {
 			all = append(all, h.kind, h.span, s.names.owners.Labels(h.owner))
 		}
 		for _, target := range []schema.Target{{Table: schema.BookingTable, ID: id}, {Table: schema.ResourceTable, ID: "A"}} {

@@ -51,8 +51,8 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 		sums[x.groupOf(v.Owner).number] += sum
 	}
 	for _, p := range o.board {
-		for h := range heads(p.notices) {
-			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(p.notices)+p.touched, uint64(p.Key))
+		for h := range p.heads {
+			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(h.row)+p.touched, uint64(p.Key))
 		}
 	}
 	return o.activity(owners, last, o.base, sums)

@@ -98,14 +98,14 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		join = &joiner{v, map[ids.Key][]listed{}, map[ids.Key]listed{}}
 	}
 	for p := range v.postingsIn(owners) {
-		for h := range heads(p.notices) {
-			if !h.kind.IsChange() || !h.span.Overlaps(f.Window) {
+		for h := range p.heads {
+			if v.spend(1); !h.kind.IsChange() || !h.span.Overlaps(f.Window) {
 				continue
 			}
 			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.Name(h.owner)) != 0
 			if c := (finding{key: p.Key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
 				kind := v.listedKind(c, h.kind, h.cause())
-				note(c, xxhash.Sum64String(p.notices)+uint64(kind)<<1)
+				note(c, xxhash.Sum64String(h.row)+uint64(kind)<<1)
 				if join == nil || !join.holdsBack(listed{c, kind, h.span}) {
 					add(c, kind, h.span)
 				}
@@ -120,10 +120,9 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		}
 	}
 	v.eachStranded(owners, f.Window, func(k ids.Key, r ledger.Record, span schema.Window, slots []fleet.Slot) {
-		name, changed := v.names.owners.Name(r.Owner), false
-		for h := range heads(v.rows.notices(k)) {
-			changed = changed || h.kind.IsChange() && v.names.owners.Name(h.owner) == name
-		}
+		name := v.names.owners.Name(r.Owner)
+		h, noticed := v.headOf(v.rows.posting(k), name)
+		changed := noticed && h.kind.IsChange()
 		if !changed && v.Base() != 0 && span.End <= v.Season().Before {
 			return // a result may have brought its row back, but not what its owner has acknowledged
 		}

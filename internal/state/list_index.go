@@ -93,15 +93,15 @@ func (x *listIndex) noteBooking(k ids.Key, o names.Owner, slots []fleet.Slot) {
 func (x *listIndex) noteNotices(k ids.Key, notices string) {
 	for _, labels := range &x.labels {
 		if labels != nil {
-			labels.noteNotices(k, notices)
+			labels.noteNotices(posting{Key: k, notices: notices})
 		}
 	}
 }
 
-func (x *labelIndex) noteNotices(k ids.Key, notices string) {
-	for h := range heads(notices) {
+func (x *labelIndex) noteNotices(p posting) {
+	for h := range p.heads {
 		if h.kind.IsChange() {
-			x.groupOf(h.owner).notices.Add(k)
+			x.groupOf(h.owner).notices.Add(p.Key)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (x *listIndex) addRows(rows listRows) {
 			labels.groupOf(r.Owner).bookings.Add(k)
 		}
 		for p := range rows.ownPostings() {
-			labels.noteNotices(p.Key, p.notices)
+			labels.noteNotices(p)
 		}
 	}
 	if x.lengths != nil {

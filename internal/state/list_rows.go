@@ -49,11 +49,7 @@ func (v *view) postings(yield func(posting) bool) {
 			}
 		}
 	}
-	for p := range v.rows.ownPostings() {
-		if v.spend(1); !yield(p) {
-			return
-		}
-	}
+	v.rows.ownPostings()(yield)
 }
 
 func (t *Tables) holder(k ids.Key) ledger.Record {

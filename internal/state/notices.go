@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,44 +21,102 @@ import (
 // A posting is the notices of one key. There are several only if a booking has changed hands, or authors have clashed over an id.
 type posting struct {
 	ids.Key
-	notices string
+	notices string // beside a crowd, at most the latest
+	crowd   *crowd // nil unless there are many
 	touched uint64 // has the ownerBit of each owner whose notice is tentative
 }
 
-func (t *Tables) notices(k ids.Key) string { return strings.Clone(t.ledger.Part(k, ledger.Notices)) }
+// text returns all the rows, the latest last. It outlasts any change.
+func (p posting) text() string {
+	if p.crowd != nil {
+		return textOf(p.crowd.all)
+	}
+	return strings.Clone(p.notices)
+}
+
+// heads yields all the notices, in no order that means anything.
+func (p posting) heads(yield func(noticeHead) bool) {
+	if p.crowd == nil {
+		heads(p.notices)(yield)
+		return
+	}
+	for n := range p.crowd.all {
+		for h := range heads(n.row) {
+			if !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+func (p posting) count() (n int) {
+	if p.crowd != nil {
+		return p.crowd.count
+	}
+	for range heads(p.notices) {
+		n++
+	}
+	return n
+}
+
+// headOf returns a name's notice.
+func (v *view) headOf(p posting, name string) (noticeHead, bool) {
+	if p.crowd != nil {
+		p.notices = p.crowd.rowOf(name)
+	}
+	for h := range heads(p.notices) {
+		if v.names.owners.Name(h.owner) == name {
+			return h, true
+		}
+	}
+	return noticeHead{}, false
+}
 
 func (t *Tables) posting(k ids.Key) posting {
-	return posting{Key: k, notices: t.ledger.Part(k, ledger.Notices)}
-}
-
-func (t *Tables) setNotices(k ids.Key, notices []byte, _ uint64) {
-	t.writes.Key(k)
-	t.noteNotices(k, t.ledger.Part(k, ledger.Notices), mem.Frozen(notices))
-	t.ledger.SetPart(k, ledger.Notices, notices)
-}
-
-func (o *Overlay) notices(k ids.Key) string {
-	o.reads.Key(k)
-	if p, ok := o.board[k]; ok {
-		return p.notices
+	if notices := t.ledger.Part(k, ledger.Notices); notices != crowded {
+		return posting{Key: k, notices: notices}
 	}
-	return o.base.notices(k)
+	return posting{Key: k, crowd: t.crowds[k]}
 }
 
-func (o *Overlay) setNotices(k ids.Key, notices []byte, ownerBit uint64) {
-	o.putNotices(k, string(notices), ownerBit)
+func (t *Tables) setNotices(p posting, was, is string, _ uint64) {
+	t.writes.Key(p.Key)
+	if t.noteNotices(p.Key, was, is); p.crowd != nil {
+		if t.crowds == nil {
+			t.crowds = map[ids.Key]*crowd{}
+		}
+		t.crowds[p.Key], p.notices = p.crowd, crowded
+	}
+	t.ledger.SetPart(p.Key, ledger.Notices, []byte(p.notices))
 }
 
-func (o *Overlay) putNotices(k ids.Key, notices string, ownerBit uint64) {
-	o.logChange(rowChange{kind: setsNotices, key: k, ownerBit: ownerBit, text: notices}, nil, nil)
-	p := posting{k, notices, o.board[k].touched}
-	if o.tentative {
+// withoutCrowds returns the tables as a checkpoint has them, with all notices as texts.
+func (t *Tables) withoutCrowds() *Tables {
+	if len(t.crowds) == 0 {
+		return t
+	}
+	flat := t.Fork()
+	for _, k := range slices.Sorted(maps.Keys(t.crowds)) {
+		flat.ledger.SetPart(k, ledger.Notices, []byte(t.posting(k).text()))
+	}
+	flat.crowds = nil
+	return flat
+}
+
+func (o *Overlay) setNotices(p posting, _, _ string, ownerBit uint64) {
+	p.notices = strings.Clone(p.notices)
+	o.putNotices(p, ownerBit)
+}
+
+func (o *Overlay) putNotices(p posting, ownerBit uint64) {
+	o.logChange(rowChange{kind: setsNotices, key: p.Key, ownerBit: ownerBit, text: p.notices, crowd: p.crowd}, nil, nil)
+	if p.touched = o.board[p.Key].touched; o.tentative {
 		p.touched |= ownerBit
-	} else if len(slices.Collect(heads(p.notices))) == 1 { // or else another's may have the same bit
+	} else if p.count() == 1 { // or else another's may have the same bit
 		p.touched &^= ownerBit
 	}
-	o.names.index.noteNotices(k, p.notices)
-	setUndoably(o, &o.board, k, p)
+	o.names.index.noteNotices(p.Key, p.notices)
+	setUndoably(o, &o.board, p.Key, p)
 }
 
 func (o *Overlay) posting(k ids.Key) posting {
@@ -74,6 +133,7 @@ type noticeHead struct {
 	kind  schema.ChangeKind
 	span  schema.Window // around what the owner may count on and what the booking holds; only for a change
 	rest  string
+	row   string // the whole of it, as a text
 }
 
 func (h *noticeHead) cause() schema.Cause { return schema.Cause(h.rest[0]) }
@@ -82,8 +142,9 @@ func (h *noticeHead) cause() schema.Cause { return schema.Cause(h.rest[0]) }
 func heads(notices string) iter.Seq[noticeHead] {
 	return func(yield func(noticeHead) bool) {
 		for rows := schema.ReadRow(notices); rows.Rest() != ""; {
+			from := rows.Offset()
 			in := schema.ReadRow(rows.Text())
-			h := noticeHead{owner: names.Owner(in.Uint64()), kind: schema.ChangeKind(in.Byte())}
+			h := noticeHead{owner: names.Owner(in.Uint64()), kind: schema.ChangeKind(in.Byte()), row: rows.Span(from, rows.Offset())}
 			if h.kind.IsChange() {
 				h.span.Start = schema.Minute(in.Uint64())
 				h.span.End = h.span.Start + schema.Minute(in.Uint64())
@@ -125,10 +186,8 @@ func (v *view) Notice(booking, name string) schema.Notice {
 
 // notice returns a name's notice of k, without its Booking. It spells out the one that a record stands for.
 func (v *view) notice(k ids.Key, name string) schema.Notice {
-	for h := range heads(v.rows.notices(k)) {
-		if v.names.owners.Name(h.owner) == name {
-			return v.unpack(k, h)
-		}
+	if h, ok := v.headOf(v.rows.posting(k), name); ok {
+		return v.unpack(k, h)
 	}
 	r := v.rows.record(k)
 	if !r.HasRow() || v.names.owners.Name(r.Owner) != name {
@@ -172,11 +231,9 @@ func (v *view) putNotice(c *change, e *schema.Effect) {
 		v.giveUp(k, n.Owner)
 		n.GivesUp = false
 	}
-	if n.Kind == schema.Unchanged {
-		for h := range heads(v.rows.posting(k).notices) {
-			if l := v.names.owners.Labels(h.owner); n.Labels == (schema.Labels{Owner: l.Owner}) {
-				n.Labels = l
-			}
+	if n.Kind == schema.Unchanged && n.Labels == (schema.Labels{Owner: n.Owner}) {
+		if h, ok := v.headOf(v.rows.posting(k), n.Owner); ok {
+			n.Labels = v.names.owners.Labels(h.owner)
 		}
 	}
 	v.postWith(k, &n, &v.spare.now)
@@ -185,10 +242,11 @@ func (v *view) putNotice(c *change, e *schema.Effect) {
 
 // wake is for a write that has taken its id. What other names have said of that id ahead of it can now be compared with what stands.
 func (v *view) wake(c *change) {
-	if notices := v.rows.posting(c.key).notices; notices == "" || c.Old || !hasEarly(notices) {
+	p := v.rows.posting(c.key)
+	if c.Old || !p.hasEarly() {
 		return
 	}
-	for h := range heads(v.rows.notices(c.key)) {
+	for h := range heads(p.text()) {
 		if h.kind != schema.Early {
 			continue
 		}
@@ -207,8 +265,8 @@ func (v *view) wake(c *change) {
 	}
 }
 
-func hasEarly(notices string) bool {
-	for h := range heads(notices) {
+func (p posting) hasEarly() bool {
+	for h := range p.heads {
 		if h.kind == schema.Early {
 			return true
 		}
@@ -254,12 +312,12 @@ func (v *view) postLabelled(k ids.Key, n *schema.Notice, room *[]schema.Slot, ke
 			h.span.Start = 0
 		}
 	}
-	b, start := h.begin(v.othersNotices(k, n.Owner))
+	b, start := h.begin(v.spare.notice[:0])
 	if b = n.AppendBody(b, v.names.sources); h.kind.IsChange() {
 		b = binary.LittleEndian.AppendUint32(b, nowHash)
 	}
-	v.row = schema.EndText(b, start)
-	v.rows.setNotices(k, v.row, ownerBit(n.Owner))
+	v.spare.notice = schema.EndText(b, start)
+	v.replaceNotice(v.rows.posting(k), n.Owner, mem.Frozen(v.spare.notice), ownerBit(n.Owner))
 }
 
 // hashGrants ends the row of a change, so that it differs whenever the change does; see ChangeList.Sum.
@@ -321,21 +379,32 @@ func around(slots []schema.Slot) (span schema.Window) {
 	return span
 }
 
-// othersNotices returns the notices of k that are not this name's, in scratch space.
-func (v *view) othersNotices(k ids.Key, name string) []byte {
-	v.row = v.row[:0]
-	for h := range heads(v.rows.posting(k).notices) {
-		if v.names.owners.Name(h.owner) != name {
-			b, start := h.begin(v.row)
-			v.row = schema.EndText(append(b, h.rest...), start)
+// replaceNotice makes a row the latest of a posting, in the place of a name's. An empty one only drops that.
+func (v *view) replaceNotice(p posting, name, row string, ownerBit uint64) {
+	if p.crowd == nil && p.count() >= crowdMin {
+		p.crowd = new(crowd)
+		for h := range heads(p.notices) {
+			p.crowd = p.crowd.with(v.names.owners.Name(h.owner), h.row)
 		}
 	}
-	return v.row
+	was, _ := v.headOf(p, name)
+	if v.row = v.row[:0]; p.crowd != nil {
+		p.crowd = p.crowd.with(name, row)
+	} else {
+		for h := range heads(p.notices) {
+			if v.names.owners.Name(h.owner) != name {
+				v.row = append(v.row, h.row...)
+			}
+		}
+	}
+	v.row = append(v.row, row...)
+	p.notices = mem.Frozen(v.row)
+	v.rows.setNotices(p, was.row, row, ownerBit)
 }
 
 func (v *view) dropNotice(k ids.Key, name string) {
-	if v.rows.posting(k).notices != "" {
-		v.rows.setNotices(k, v.othersNotices(k, name), 0)
+	if p := v.rows.posting(k); p.count() > 0 {
+		v.replaceNotice(p, name, "", 0)
 	}
 }
 

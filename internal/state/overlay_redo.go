@@ -26,6 +26,7 @@ type rowChange struct {
 	deed              deed
 	ownerBit          uint64
 	text              string
+	crowd             *crowd
 	member            *fleet.Member
 }
 
@@ -87,7 +88,7 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 		case setsDeed:
 			o.version(c.key).deed = c.deed
 		case setsNotices:
-			o.putNotices(c.key, c.text, c.ownerBit)
+			o.putNotices(posting{Key: c.key, notices: c.text, crowd: c.crowd}, c.ownerBit)
 		case setsExtra:
 			setUndoably(o, &o.extras, extraKey{c.extra, c.key}, c.text)
 		case setsMember:

@@ -30,7 +30,7 @@ func (t *Tables) mayHideOpenTime(k ids.Key, r ledger.Record) bool {
 	if t.reach(k, r) <= t.season.Before {
 		return false
 	}
-	for h := range heads(t.notices(k)) {
+	for h := range heads(t.posting(k).text()) {
 		if slices.ContainsFunc(t.unpack(k, h).Answers, func(a schema.Answer) bool { return a.To != schema.Credentials{} }) {
 			return true
 		}
@@ -58,7 +58,7 @@ func (t *Tables) doubtRevoked(rev *schema.Revocation) {
 	var suspects []finding
 	var n schema.Notice
 	for p := range t.postings {
-		for h := range heads(p.notices) {
+		for h := range heads(p.text()) {
 			in, name := schema.ReadRow(h.rest), t.names.owners.Name(h.owner)
 			if in.NoticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a schema.Answer) bool { return rev.BarsGiven(a.To, name) != schema.CauseNone }) {
 				suspects = append(suspects, finding{key: p.Key, owner: h.owner})

@@ -23,6 +23,7 @@ type Tables struct {
 	ledger    ledger.Ledger
 	calendars []calendar.Calendar // by resource
 	deferred  [][]byte            // by resource; see deferOrder
+	crowds    map[ids.Key]*crowd  // see notices_crowd.go
 	clients   clientOwners
 	shortages spill.List        // see request_shortage.go
 	edits     spill.List        // see list_history.go
@@ -82,6 +83,7 @@ func (t *Tables) Fork() *Tables {
 		fork.deferred[n] = slices.Clip(edits)
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
+	fork.crowds = maps.Clone(t.crowds)
 	fork.shortages, fork.edits = t.shortages.Fork(), t.edits.Fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former, fork.register = t.season, t.forgotten, slices.Clip(t.former), t.register

@@ -74,7 +74,11 @@ func (v *view) Addressee(booking string, hash uint32) string {
 	if r.HasRow() && schema.NameHash(v.names.owners.Name(r.Owner)) == hash {
 		return v.names.owners.Name(r.Owner)
 	}
-	for h := range heads(v.rows.notices(k)) {
+	p := v.rows.posting(k)
+	if p.crowd != nil {
+		p.notices = textOf(p.crowd.withHash(hash))
+	}
+	for h := range heads(p.notices) {
 		if name := v.names.owners.Name(h.owner); schema.NameHash(name) == hash {
 			return name
 		}

@@ -206,10 +206,6 @@ func (v *view) upgradeFence(f *schema.Fence, by, id string) {
 
 // changeEnds returns the end of the time that a name's change of k is about. Its owner may have heard of any slot that the booking has had meanwhile.
 func (v *view) changeEnds(k ids.Key, name string) schema.Minute {
-	for h := range heads(v.rows.notices(k)) {
-		if v.names.owners.Name(h.owner) == name {
-			return h.span.End
-		}
-	}
-	return 0
+	h, _ := v.headOf(v.rows.posting(k), name)
+	return h.span.End
 }
