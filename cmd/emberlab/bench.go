@@ -20,6 +20,7 @@ type benchCmd struct {
 	Sites   sitesCmd   `cmd:"" help:"Link thousands of stand-ins for trucks, kill a voter, and have all return from the dark."`
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
+	Readers readersCmd `cmd:"" help:"Time bookings beside the readers of each of the page's views."`
 	Seasons seasonsCmd `cmd:"" help:"Book and archive five seasons, and measure a laptop in each."`
 }
 
@@ -86,6 +87,13 @@ type memoryCmd struct{ bench.MemoryOptions }
 func (c *memoryCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Memory(ctx, c.MemoryOptions))
+}
+
+type readersCmd struct{ bench.ReadersOptions }
+
+func (c *readersCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Readers(ctx, c.ReadersOptions))
 }
 
 type seasonsCmd struct{ bench.SeasonsOptions }

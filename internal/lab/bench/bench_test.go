@@ -227,6 +227,15 @@ func TestSmoke(t *testing.T) {
 		requireFigures(t, report.Followed, "rss_mb", "worst_rss_mb")
 		requireFigures(t, report.Restart, "serves_reads_s")
 	})
+	t.Run("readers", func(t *testing.T) {
+		t.Parallel()
+		report, err := Readers(t.Context(), ReadersOptions{Options: smoke(t), Readers: 2, Duration: 300 * time.Millisecond})
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report.Office, "worst_ack_p99_ms")
+		requireFigures(t, report.Camp, "worst_ack_p99_ms")
+	})
 	t.Run("restart", func(t *testing.T) {
 		t.Parallel()
 		report, err := Restart(t.Context(), smoke(t))

@@ -11,8 +11,8 @@ import (
 	"emberline/client"
 )
 
-// showPage makes the requests of the web page's "Bookings" view until ctx ends. This file is all
-// that the lab knows of the page, and must follow main.js, mine.js and changes.js in internal/web.
+// showPage makes the requests of the web page's "Bookings" view until ctx ends. It
+// must follow main.js, mine.js and changes.js in internal/web.
 // The page has been open for some age already, so that phones don't ask in step.
 func (p *phone) showPage(ctx context.Context, age time.Duration) {
 	var tasks sync.WaitGroup
