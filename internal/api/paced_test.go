@@ -4,6 +4,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"emberline/internal/node"
 )
 
 type deadlineCounter struct {
@@ -15,7 +17,7 @@ func (d *deadlineCounter) SetWriteDeadline(time.Time) error { d.set++; return ni
 
 func TestALongAnswerGetsMoreTimeAsItIsTaken(t *testing.T) {
 	w := &deadlineCounter{ResponseRecorder: httptest.NewRecorder()}
-	newVoter(t).server.respond(&call{w: w, r: httptest.NewRequest("GET", "/", nil)}, make([]int, 1<<20), nil)
+	newVoter(t).server.respond(&call{w: w, budget: new(node.Budget), r: httptest.NewRequest("GET", "/", nil)}, make([]int, 1<<20), nil)
 	if w.Body.Len() < 2<<20 || w.set < w.Body.Len()/pacedBytes {
 		t.Errorf("%d bytes had %d deadlines", w.Body.Len(), w.set)
 	}

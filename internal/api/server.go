@@ -187,6 +187,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
+	budget  *node.Budget
 	query   query
 	bearer  string
 	caller  trust.Caller
@@ -214,7 +215,7 @@ func (s *Server) handler(rt route) routeHandler {
 		ctx, budget := s.Node.WithBudget(r.Context())
 		defer budget.End()
 		r = r.WithContext(ctx) // a copy, since net/http looks at the type of its own body
-		c, fingerprint := &call{w: w, r: r}, takeFingerprint(r)
+		c, fingerprint := &call{w: w, r: r, budget: budget}, takeFingerprint(r)
 		defer s.containPanic(c, fingerprint)
 		var answer any
 		err := s.admit(c, rt)
@@ -223,7 +224,6 @@ func (s *Server) handler(rt route) routeHandler {
 		}
 		if err == nil {
 			answer, err = rt.serve(c)
-			budget.End() // so that a client which is slow to take its answer holds no place
 		}
 		// What it waited for may have been its own revocation. A write is judged before it is stored, and then gets its result.
 		if c.admitted && !c.stored {
@@ -279,6 +279,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 	options, refusal := s.dispute(c, answer)
 	err = cmp.Or(err, refusal)
 	if own, ok := answer.(rawAnswer); ok && err == nil {
+		c.budget.End()
 		own(c.w, c.r)
 		return
 	}
@@ -288,6 +289,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 	if err == nil {
 		body, err = json.Marshal(answer, options)
 	}
+	c.budget.End() // so that a client which is slow to take its answer holds no place
 	header.Set("Content-Type", "application/json")
 	if err != nil {
 		p := s.problemOf(c.r, err)

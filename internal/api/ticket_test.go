@@ -12,6 +12,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -89,6 +90,6 @@ func TestALogWithAnAlteredTicketCanBeRead(t *testing.T) {
 
 func TestAnAnswerThatCannotBeEncodedIsAnError(t *testing.T) {
 	s, w := newVoter(t).server, httptest.NewRecorder()
-	s.respond(&call{w: w, r: httptest.NewRequest(http.MethodGet, "/v1/log", nil)}, time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC), nil)
+	s.respond(&call{w: w, budget: new(node.Budget), r: httptest.NewRequest(http.MethodGet, "/v1/log", nil)}, time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC), nil)
 	same(t, w.Code, http.StatusServiceUnavailable)
 }
