@@ -6,4 +6,4 @@
 
 **Fix.** [A write is kept, counted and sent until its id has a result](../the-primary-copies-parked-writes.md). A voter's queue moves on with that result too. `status`, `retire` and the voters' list of replicas count parked writes.
 
-**Tests.** `replica.TestAParkedWriteIsOwedUntilItsIDHasAResult`, `replica.TestAFloodBehindGapsEndsLikeAnyOther` and `replica.TestAVoterTakesABacklogBehindAGapAtFullSpeed`.
+**Tests.** `replica.TestAParkedWriteIsOwedUntilItsIDHasAResult`, `replica.TestAFloodBehindGapsEndsLikeAnyOther` and `replica.TestAVoterTakesABacklogBehindAGapAtFullSpeed`. `e2e.TestWritesThatOutlastDamageToBothCopiesCommitInOrder` damages real files.
