@@ -55,7 +55,7 @@ func Unconfirmed() Option {
 	return func(r *request) { r.query.Set("unconfirmed", "true") }
 }
 
-// ConfirmBackup tells a voter that the last Unconfirmed backup is saved.
+// ConfirmBackup tells a voter that this token's last Unconfirmed backup is saved.
 func (c *Client) ConfirmBackup(ctx context.Context) (Status, error) {
 	return callOnce[Status](ctx, c, newRequest(http.MethodPost, "/v1/backup", nil))
 }

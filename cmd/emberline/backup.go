@@ -27,21 +27,12 @@ func (c *backupCmd) Run(ctx context.Context, h home) error {
 		return c.check(ctx)
 	}
 	return c.at(h, func(d *desk) error {
-		// A voter takes a download that it has sent for saved, unless it is told to wait. One that awaits no backup
-		// doesn't care, and may be of a release that knows no such thing.
-		var opts []client.Option
-		status, err := d.Status(ctx)
-		if err != nil {
-			return err
-		} else if status.AwaitsBackup {
-			opts = append(opts, client.Unconfirmed())
-		}
-		err = saveParcel(c.File, parcel.Backup, func(w io.Writer) error { return d.Backup(ctx, w, opts...) })
-		if err != nil || !status.AwaitsBackup {
+		// A voter takes a download that it has sent for saved, unless it is told to wait.
+		if err := saveParcel(c.File, parcel.Backup, func(w io.Writer) error { return d.Backup(ctx, w, client.Unconfirmed()) }); err != nil {
 			return err
 		}
 		if _, err := d.ConfirmBackup(ctx); err != nil {
-			return fmt.Errorf("the backup is saved, but the voter could not be told so, and its camps keep the old season until the next one: %w", err)
+			return fmt.Errorf("the backup is saved, but the replica could not be told so, and counts only the next one: %w", err)
 		}
 		return nil
 	})

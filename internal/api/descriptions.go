@@ -44,7 +44,7 @@ var descriptions = map[string]string{
 		"400 if it is damaged or foreign; 409 if this replica can't take it yet. For dispatchers.",
 	"GET /v1/backup": "A backup. For the rights `backup` or `admin`. 503 while the replica lacks what it should have. " +
 		"A voter lets its camps forget an archived season once it has sent the whole of a backup that has the archive.",
-	"POST /v1/backup": "Tells a voter that the backup which it last sent with `unconfirmed` is saved, and answers with its status. For the rights `backup` or `admin`.",
+	"POST /v1/backup": "Tells a voter that the backup which it last sent to this token with `unconfirmed` is saved, and answers with its status. For the rights `backup` or `admin`.",
 	"GET /v1/replicas": "At a voter, this lists every replica as last heard of, `silent_s` ago. " +
 		"Each has its `name`, `site`, `role`, `version` and `level_max`, its `commit`, and its `lag` behind what is committed now. " +
 		"`tentative` counts the writes that awaited their commit there, and `waited_s` is the age that the oldest had reached. " +

@@ -50,7 +50,7 @@ func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
 	mustDo(t, err)
 	mustDo(t, submit(t.Context(), n, "e41:1"))
 	n.AwaitCommit(t.Context(), "e41:1", "")
-	mustDo(t, errors.Join(n.Backup(t.Context(), io.Discard), n.Close()))
+	mustDo(t, errors.Join(n.Backup(t.Context(), io.Discard, trust.KeyID{}), n.Close()))
 
 	for _, folder := range []string{"an old", "an empty"} {
 		cfg.Dir = t.TempDir()
@@ -58,7 +58,7 @@ func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
 		mustDo(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), silence)
 		var file bytes.Buffer
-		if _, behind := errors.AsType[*replica.BehindError](n.Backup(ctx, &file)); !behind || file.Len() > 0 {
+		if _, behind := errors.AsType[*replica.BehindError](n.Backup(ctx, &file, trust.KeyID{})); !behind || file.Len() > 0 {
 			t.Errorf("%s folder gave a backup of %d bytes", folder, file.Len())
 		}
 		cancel()
@@ -172,7 +172,7 @@ func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
 	n, err := Start(cfg)
 	mustDo(t, err)
 	var backup bytes.Buffer
-	mustDo(t, errors.Join(n.Backup(t.Context(), &backup), n.Close()))
+	mustDo(t, errors.Join(n.Backup(t.Context(), &backup, trust.KeyID{}), n.Close()))
 	restored := t.TempDir()
 	_, err = Restore(restored, cfg.Identity, bytes.NewReader(backup.Bytes()))
 	history := filepath.Join(cfg.Dir, "history")

@@ -135,11 +135,11 @@ func TestNoBackupUntilASalvagesAlarmIsEnded(t *testing.T) {
 	mustDo(t, errors.Join(camp.Close(), os.RemoveAll(filepath.Join(cfg.Dir, "writes"))))
 	camp = startForTest(t, cfg)
 	commitTo(t, voter, camp, "e41:2")
-	if err := camp.Backup(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "keep that file") {
+	if err := camp.Backup(t.Context(), io.Discard, trust.KeyID{}); err == nil || !strings.Contains(err.Error(), "keep that file") {
 		t.Errorf("got %v", err)
 	}
 	mustDo(t, os.RemoveAll(filepath.Join(cfg.Dir, "writes.damaged.1")))
-	for deadline := time.Now().Add(2 * time.Minute); camp.Backup(t.Context(), io.Discard) != nil; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); camp.Backup(t.Context(), io.Discard, trust.KeyID{}) != nil; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("it still makes no backup")
 		}

@@ -195,7 +195,7 @@ func TestABackupThatHasYetToBeginOutlivesAStartingOver(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hung)
 	defer cancel()
 	n.shell.Load().fail(errNewSeason)
-	if err := n.Backup(ctx, io.Discard); err == ErrStopped { // a lone laptop may well refuse it
+	if err := n.Backup(ctx, io.Discard, trust.KeyID{}); err == ErrStopped { // a lone laptop may well refuse it
 		t.Errorf("the backup gave %v", err)
 	}
 }

@@ -111,7 +111,7 @@ var stories = []story{{
 		r.stop("voter-a")
 		r.book("laptop", 2) // these are only in the backup
 		var backup bytes.Buffer
-		mustDo(r.t, r.nodes["laptop"].Backup(r.ctx, &backup))
+		mustDo(r.t, r.nodes["laptop"].Backup(r.ctx, &backup, trust.KeyID{}))
 		r.stop("laptop")
 		mustDo(r.t, errors.Join(os.WriteFile(r.path("backup"), backup.Bytes(), 0o600), os.RemoveAll(r.path("laptop/data"))))
 	},
@@ -670,8 +670,8 @@ func (r *powerRig) settle() {
 			}
 		}
 		for _, n := range r.nodes { // the laptop may follow any voter
-			if n.Status().AwaitsBackup && n.Backup(r.ctx, io.Discard) == nil {
-				n.ConfirmBackup()
+			if n.Status().AwaitsBackup && n.Backup(r.ctx, io.Discard, trust.KeyID{}) == nil {
+				n.ConfirmBackup(trust.KeyID{})
 			}
 		}
 		agreed = want.Commit

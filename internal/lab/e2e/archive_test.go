@@ -52,6 +52,16 @@ func (l *lab) backUp(voters ...string) {
 	}
 }
 
+func TestABackupThatIsNotSavedLeavesAVoterAmongTheProblems(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	admin := l.user("voter-1")
+	l.settle()
+	admin.expect("backup /dev/full", 1, "was not saved")
+	admin.expect("replicas --problems", 10, "no backup")
+	admin.expect("backup "+filepath.Join(t.TempDir(), "backup"), 0)
+	admin.expect("replicas --problems", 0)
+}
+
 func TestABaseWaitsForABackupThatIsSaved(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	admin, file := l.user("voter-1"), filepath.Join(t.TempDir(), "backup")
