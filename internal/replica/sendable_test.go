@@ -65,3 +65,21 @@ func TestARetryWithAPaddedTicketIsStoredAsPeersTakeIt(t *testing.T) {
 	hq.mustHaveOutcomes("e41:2", schema.Booked, schema.Duplicate)
 	hq.mustHaveOutcomes("e7:1", schema.Booked)
 }
+
+// Release 0.4.0 stored such a write if it was started with a long site.
+func TestWritesBehindASavedWriteThatNoPeerTakesAreSent(t *testing.T) {
+	g := newLaptop(t)
+	bad := &booking.Request{Needs: hourOfT14(1), By: schema.Author{Name: "e41", Via: certified(self).Credential}}
+	bad.Site = strings.Repeat("r", booking.NameMax+1)
+	g.commit(someLog.blocks[0])
+	out := must(g.service.newCopier(&WriteCall{Writes: []Write{{Request: bad}}}, false))
+	out.add("e41:1", bad.Encode(), bad.By)
+	out.finish()
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelVia(self.Name)})
+	g.work()
+	g.restart()
+	g.pass(2*aloneAfterServer, nil)
+	if ids := g.offeredOn(g.greeted(server)); fmt.Sprint(ids) != "[e41:2]" {
+		t.Errorf("it sends %v", ids)
+	}
+}

@@ -104,9 +104,6 @@ func (p *process) checkTerms(id string, a, b *booking.Request) {
 	if b.Op == booking.Release && b.At == 0 && b.Shown.At == 0 {
 		b.Shown.At = schema.Minute(b.Accepted / 60)
 	}
-	if b.Shown.Cause == schema.CauseOverLimit { // see spec/limits.md
-		b.Shown.Cause = schema.CauseHeld
-	}
 	if a.Shown.Code = b.Shown.Code; !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
 		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", id, a.Shown, a.Lines, b.Shown, b.Lines)
 	}
