@@ -17,6 +17,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/node"
+	"emberline/internal/store"
 	"emberline/internal/trust"
 )
 
@@ -174,4 +175,50 @@ func TestARevocationEndsAFileThatIsBeingSent(t *testing.T) {
 		}()
 		s.refusesEverywhere(stolen)
 	}
+}
+
+// awaitRefusal waits until a revocation has come.
+func (s *site) awaitRefusal(token string) {
+	s.t.Helper()
+	for began := time.Now(); s.raw("GET /v1/status", "", "Authorization", "Bearer "+token).StatusCode == http.StatusOK; time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			s.t.Fatal("the revocation has not come")
+		}
+	}
+}
+
+func TestARestoredOrWipedReplicaRemembersARevocation(t *testing.T) {
+	c := newCluster(t)
+	voter, stolen, keys := c.voter(node.Config{}), c.token(trust.Admin), t.TempDir()
+	laptop := c.start("laptop", "laptop", node.Config{KeyDir: keys, Join: []string{voter.peer}})
+	must(laptop.Resource(t.Context(), "T-1", client.Timeout(time.Minute)))
+	backup, restored := laptop.raw("GET /v1/backup", "").text, t.TempDir()
+	voter.revoke(stolen)
+	laptop.awaitRefusal(stolen)
+	laptop.stop()
+	voter.stop()
+	must(node.Restore(restored, laptop.server.Identity, strings.NewReader(backup)))
+	for _, dir := range []string{restored, t.TempDir()} {
+		laptop = c.start("laptop", "laptop", node.Config{Dir: dir, KeyDir: keys})
+		laptop.refusesEverywhere(stolen)
+		laptop.raw("GET /v1/status", "").want(t, 200, "")
+		laptop.stop()
+	}
+}
+
+func TestAReplicaThatIsLowOnDiskTakesARevocation(t *testing.T) {
+	c := newCluster(t)
+	voter, dir := c.voter(node.Config{}), t.TempDir()
+	laptop := c.start("laptop", "laptop", node.Config{Dir: dir, Join: []string{voter.peer}})
+	must(laptop.Resource(t.Context(), "T-1", client.Timeout(time.Minute)))
+	laptop.stop()
+	earlier, later := c.token(trust.Admin), c.token(trust.Admin)
+	voter.revoke(earlier)
+	laptop = c.start("laptop", "laptop", node.Config{Dir: dir, Join: []string{voter.peer}, Reserve: 4 * must(store.FreeBytes(dir))})
+	laptop.awaitRefusal(earlier)
+	voter.revoke(later)
+	laptop.awaitRefusal(later)
+	laptop.refusesEverywhere(earlier)
+	laptop.refusesEverywhere(later)
+	same(t, must(laptop.Status(t.Context())).Commit, 3)
 }

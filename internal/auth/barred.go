@@ -3,8 +3,6 @@ package auth
 import (
 	"slices"
 
-	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -19,8 +17,10 @@ import (
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
-	final   schema.Revocations
+	logged  schema.Revocations // those that this replica has seen in the log
+	final   schema.Revocations // those, and then the ones that it has on a voter's word
 	all     schema.Revocations // the final ones, and then the tentative
+	notices []*Notice
 	roster  commit.Roster
 	relayed commit.Roster // a laptop's, from its server
 }
@@ -64,15 +64,24 @@ func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
 	return b.relayed.Epoch > b.roster.Epoch && b.relayed.Votes(v) && 2*revoked > len(b.relayed.Voters)
 }
 
-// Signatures reports whether a final revocation extends to what a key has signed.
+// Signatures reports whether a final revocation extends to what a key has signed. That has writes dropped, so it takes the log's word.
 func (b *Barred) Signatures(key schema.KeyID) bool {
-	return b.Finally(schema.Credential{Issuer: key})
+	return b.logged.Bars(&schema.Author{Via: schema.Credential{Issuer: key}}) != schema.CauseNone
 }
 
 // AnySignatures reports whether that is so of any key.
 func (b *Barred) AnySignatures() bool {
-	return slices.ContainsFunc(b.Final(), func(r schema.Revoked) bool { return r.Issued })
+	return slices.ContainsFunc(b.logged.All(), func(r schema.Revoked) bool { return r.Issued })
 }
+
+// Kept is what a replica keeps where no restore of its data folder reaches.
+type Kept struct {
+	Logged  []schema.Revoked
+	Notices []*Notice
+}
+
+// Kept returns that. The caller must not change it.
+func (b *Barred) Kept() Kept { return Kept{b.logged.All(), b.notices} }
 
 // Finally reports whether a final revocation names a replica.
 func (b *Barred) Finally(c schema.Credential) bool {
@@ -82,95 +91,6 @@ func (b *Barred) Finally(c schema.Credential) bool {
 // Revoked reports whether any revocation names a replica, final or not.
 func (b *Barred) Revoked(k Key) bool {
 	return b.all.Bars(&schema.Author{Via: k.Credential}) != schema.CauseNone
-}
-
-// A Watch keeps Barred up to date.
-type Watch struct {
-	barred  *Barred
-	final   schema.Revocations
-	finalID map[string]bool
-	inHead  int // how many revocations the head had at the last look
-	pending []pendingRevocation
-	fresh   bool // pending has grown since then, or relayed has changed
-	relayed commit.Roster
-}
-
-type pendingRevocation struct {
-	schema.Revoked
-	by schema.Author
-}
-
-// NewWatch starts from what a replica has saved: the final revocations, the roster that its server
-// has relayed, and the tentative writes.
-func NewWatch(final []schema.Revoked, relayed commit.Roster, saved []*bayou.Write) *Watch {
-	w := &Watch{finalID: map[string]bool{}, relayed: relayed}
-	w.addFinal(final)
-	w.Notice(saved)
-	w.publish(commit.Roster{})
-	return w
-}
-
-func (w *Watch) addFinal(list []schema.Revoked) (news []schema.Revoked) {
-	for _, revoked := range list {
-		if !w.finalID[revoked.ID] {
-			w.finalID[revoked.ID] = true
-			w.final.Add(revoked)
-			news = append(news, revoked)
-		}
-	}
-	return news
-}
-
-// Notice must be shown every tentative write that the replica takes.
-func (w *Watch) Notice(writes []*bayou.Write) {
-	for _, write := range writes {
-		if booking.OpOf(write.Body) != booking.Revoke {
-			continue
-		}
-		if r := new(booking.Request); r.Decode(write.Body) == nil && r.By.Rights >= booking.Revoke.Needs() {
-			w.pending, w.fresh = append(w.pending, pendingRevocation{booking.RevokedBy(write.ID, r), r.By}), true
-		}
-	}
-}
-
-// HearRoster takes a camp server's word on the roster, and reports whether that is news. The
-// latest word counts, whatever its epoch, so that a stolen server's can be corrected.
-func (w *Watch) HearRoster(roster commit.Roster) bool {
-	if roster.Epoch == w.relayed.Epoch && slices.Equal(roster.Voters, w.relayed.Voters) {
-		return false
-	}
-	w.relayed, w.fresh = roster, true
-	return true
-}
-
-func (w *Watch) publish(roster commit.Roster) {
-	// What a token or replica does after its revocation is final can only be rejected.
-	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
-		return w.finalID[p.ID] || w.final.Bars(&p.by) != schema.CauseNone
-	})
-	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster, relayed: w.relayed}, false
-	for _, p := range w.pending {
-		w.barred.all.Add(p.Revoked)
-	}
-}
-
-// Barred returns whom the replica shuts out, as of the last Update.
-func (w *Watch) Barred() *Barred { return w.barred }
-
-// Update takes the committed state and the roster. It returns the revocations that have become
-// final, and reports whether Barred has changed.
-func (w *Watch) Update(head *state.Tables, roster commit.Roster) (final []schema.Revoked, changed bool) {
-	committed, pending := head.Revocations(), len(w.pending)
-	final = w.addFinal(committed.All()[w.inHead:])
-	w.inHead = len(committed.All())
-	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
-		_, decided := head.Lookup(p.ID)
-		return decided || head.TurnedAway(p.ID, p.by.Name) != 0
-	})
-	if changed = len(final) > 0 || w.fresh || len(w.pending) < pending || roster.Epoch != w.barred.roster.Epoch; changed {
-		w.publish(roster)
-	}
-	return final, changed
 }
 
 // Disowned reports whether a voter's key has been removed, and revoked at or before the head.

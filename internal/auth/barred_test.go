@@ -50,12 +50,13 @@ func TestARevokedVotersFilesAreRefusedWhateverTheRoster(t *testing.T) {
 func TestARevocationThatLosesItsClientLapses(t *testing.T) {
 	victim := schema.Author{Token: schema.Credential{ID: keyOf("token")}}
 	revoke := booking.Request{Op: booking.Revoke, By: schema.Author{Name: "chief", Rights: schema.Admin}, Revocation: schema.Revocation{Token: victim.Token.ID}}
-	w, head := NewWatch(nil, commit.Roster{}, []*bayou.Write{{ID: "ops.script:2", Body: revoke.Encode()}}), state.New()
+	w, head := NewWatch(nil, keyOf("self"), Kept{}, commit.Roster{}), state.New()
+	w.Resume([]*bayou.Write{{ID: "ops.script:2", Body: revoke.Encode()}}, true)
 	lost := schema.Result{Outcome: schema.Conflict, Cause: schema.CauseForeignID, By: "chief", At: 1}
 	if err := head.Apply(1, 1, 1, "ops.script:2", lost.Encode()); err != nil || !w.Barred().Token(victim) {
 		t.Fatal("the revocation is not in force while it waits: ", err)
 	}
-	if w.Update(head, commit.Roster{}); w.Barred().Token(victim) {
+	if w.Update(head, commit.Roster{}, true); w.Barred().Token(victim) {
 		t.Error("it is still in force")
 	}
 }

@@ -62,7 +62,7 @@ func (r *Replica) hello(l *Link) wire.Hello {
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
 		Claims: r.succession.claims.Sum(), Generation: r.succession.own.Generation,
-		Stream: r.service.signer.Stream(), Cloned: l.cloned, Camps: r.members.dir.CampsSum(),
+		Stream: r.service.signer.Stream(), Cloned: l.cloned, Camps: r.members.dir.CampsSum(), Revoked: r.db.revocations.Sum(),
 	}
 }
 
@@ -130,6 +130,8 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.Key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
 	}
 	r.members.welcome(l, hello)
+	l.revoked = r.db.revocations.Greet(l.Key.ID, hello.Revoked, l.ToVoter() && !r.isVoter())
+	r.tellOfRevocations(l) // ahead of its first Status, on which a peer that has just started may begin to serve
 	l.Session.Greet(hello)
 	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself
 		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.Key.Name, "release", l.Build.Name)
@@ -171,6 +173,27 @@ func (r *Replica) hangUp(l *Link) {
 	if l != nil {
 		r.close(l)
 		r.out.HangUp = append(r.out.HangUp, l)
+	}
+}
+
+// spreadRevocations has a voter sign those that have become final, and sends some links what they lack.
+func (r *Replica) spreadRevocations(links []*Link) {
+	if r.isVoter() {
+		r.db.revocations.SignFinal(r.db.log.Tables())
+	}
+	for _, l := range links {
+		r.tellOfRevocations(l)
+	}
+}
+
+// tellOfRevocations sends tentative ones only while the primary is out of reach. Otherwise they are about to be final.
+func (r *Replica) tellOfRevocations(l *Link) {
+	for !l.closed && !l.Aside && !l.Session.Crowded() {
+		m, due := r.db.revocations.Next(&l.revoked, r.stranded())
+		if !due {
+			return
+		}
+		l.Session.Send(m)
 	}
 }
 

@@ -67,6 +67,8 @@ type Link struct {
 	wasCurrent bool // this voter had every commit when it told a peer that it has set aside which writes it holds
 	arbitrates bool // the commit group knows it as a link to an arbiter
 
+	revoked auth.Told
+
 	census census.Link
 	clock  clock.Link
 	holds  holds.Link

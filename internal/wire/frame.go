@@ -69,7 +69,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
-	case Offer, RangeRequest, After, Fetch, Fetched, Presence, Laptops:
+	case Offer, RangeRequest, After, Fetch, Fetched, Presence, Laptops, Revocations:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -177,6 +177,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeHashes(body)
 	case kindLaptops:
 		return decodeLaptops(body)
+	case kindRevocations:
+		return decodeRevocations(body)
 	case kindPresence:
 		var m Presence
 		err := decodeControl(body, &m)

@@ -98,6 +98,9 @@ type Hello struct {
 	// Camps stands for the sender's records of camp servers. If the receiver's differs, it sends all of its own.
 	Camps uint64 `cbor:"13,keyasint,omitempty"`
 
+	// Revoked tells the receiver which Revocations to send.
+	Revoked RevokedSum `cbor:"26,keyasint,omitzero"`
+
 	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
 	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
 

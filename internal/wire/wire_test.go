@@ -15,6 +15,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 )
 
 func someWrites(n int) []*bayou.Write {
@@ -70,6 +71,7 @@ func someMessages() []Message {
 		Ask{Names: append(names, bayou.Name{Stream: 3})},
 		someReceipts(1),
 		someReceipts(2, 3, 4, 300),
+		Revocations{Final: true, Rows: AppendRevoked(nil, schema.Revoked{ID: "ada:1", By: "ada", Revocation: schema.Revocation{Name: "e41", Before: 9}}), Stream: 7, Credentials: []byte("p")},
 		Laptops{Answer: true, Stream: 7, Term: 2, Count: 3, List: Census{{Name: "e41", Key: [8]byte{1}}}, Credentials: []byte("p"), Path: Path{{1}}},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
 		Hashes{Commits: []bayou.CSN{7, 9}},
