@@ -2,7 +2,7 @@
 
 The voters keep one entry for each key, and `revoke`, a force, holds and the timesheet's warning all read it. Only a final revocation takes a machine off. We would change this if enrolments came to be in the log, which would make most of the census needless.
 
-Release 0.4.0 kept two lists by name, one of the camps' machines and one of the trucks, each with its own rule for taking a report. Eight bugs came from that: see [the census's bugs](bugs/the-census-went-by-names.md).
+Release 0.4.0 kept two lists by name, one of the camps' machines and one of the trucks, each with its own rule for taking a report. Ten bugs came from that: see [the census's bugs](bugs/the-census-went-by-names.md).
 
 ## What counts
 

@@ -140,3 +140,20 @@ func TestARollbackFindsTheLatestMachineOfEachName(t *testing.T) {
 		t.Errorf("it finds %+v and %+v", lone, sited)
 	}
 }
+
+func TestAServerThatHasOnlySentFilesIsListedByItsOwnKeyAndAmongTheSites(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	old := wordOf(ridgeServer, "old")
+	old.Ago, old.Retired = time.Hour, old.Key
+	g.say(g.greeted(eastVoter), wire.Census{old})
+	g.call(func() {
+		c := Courier{g.Replica}
+		must(c.EndDelivery(must(c.BeginDelivery(certified(ridgeServer), wire.Hello{Self: ridgeServer, Written: g.Wall().UnixMilli()}))))
+	})
+	if e := g.listed(ridgeServer.Name); e.Gone || e.Key != keyOf(ridgeServer.Name) {
+		t.Errorf("it is listed as %+v", e)
+	}
+	if sites := g.report().Overview().Sites; !slices.ContainsFunc(sites, func(s census.SiteStatus) bool { return s.Name == "ridge" }) {
+		t.Errorf("the sites are %+v", sites)
+	}
+}

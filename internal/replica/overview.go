@@ -71,6 +71,11 @@ func (r Reporter) otherSites() (sites []census.SiteStatus) {
 	for _, m := range r.members.dir.All() {
 		names = append(names, m.Site)
 	}
+	for e := range r.census.All { // a camp that lives on carried files has never had a link
+		if e.Role == wire.Camp && !e.HasRetired() && !r.db.revocations.Barred().Finally(e.Credential()) {
+			names = append(names, e.Site)
+		}
+	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		if name != r.Self.Site && !r.census.IsLone(name) {

@@ -11,4 +11,6 @@ Testers (models) found these in release 0.4.0. [One census by key](../a-census-b
 | The third office took relayed trucks for silent, and missed their problems for five minutes. | A voter passed on only what it had heard on its own links. | `TestEveryOfficeHearsOfAllTrucksThatACampRelays` |
 | A camp that relayed for 262 trucks hid six, and its own laptop. | Its report was cut at 256 names. Now only the names that it adds are bounded. | the same |
 | A hold waited for a retired truck that had once visited the camp. | The truck was in both lists, and only one was brought up to date. | `TestATruckThatVisitsACampHasOneEntry` |
+| A new server that had only sent carried files was listed as revoked, and so without its problems. | A file's report had no key, and kept that of the server which it had replaced. | `TestAServerThatHasOnlySentFilesIsListedByItsOwnKeyAndAmongTheSites` |
+| The timesheet gave no warning of a camp that had only ever sent carried files. | The list of sites went by links and addresses, and not by the census. | the same |
 | A laptop that had once been started with `--site e41@ridge` stayed a silent truck. | Any laptop whose site had its name was lone. | `TestANameWithASiteIsNeverLone` |
