@@ -99,7 +99,7 @@ type Hello struct {
 	Camps uint64 `cbor:"13,keyasint,omitempty"`
 
 	// Revoked tells the receiver which Revocations to send.
-	Revoked RevokedSum `cbor:"26,keyasint,omitzero"`
+	Revoked RevokedSum `cbor:"30,keyasint,omitzero"`
 
 	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
 	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
