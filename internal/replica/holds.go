@@ -33,10 +33,6 @@ func (h holdsHost) Owed() []bayou.Name      { return owedLog{h.db.log, h.Self.Si
 func (h holdsHost) Keep(w *bayou.Write)     { h.db.keep([]*bayou.Write{w}) }
 func (h holdsHost) ParentLink() *holds.Link { return h.parentLink().forHolds() }
 
-func (h holdsHost) LinkTo(name string) *holds.Link {
-	return h.links.named(name, h.members.roster).forHolds()
-}
-
 func (l *Link) forHolds() *holds.Link {
 	if l == nil {
 		return nil

@@ -154,15 +154,13 @@ func (s *Manager) engage(h *state.Hold) booking.Request {
 	return r
 }
 
-// standsInFor reports whether this voter is to answer for a server that can't write its answer, because of its release or of
-// the rules level. That server must have seen the switch, and say that its backlog is in.
+// standsInFor reports whether this voter is to answer for a server that can't write its answer, because of the rules level.
+// That server must have seen the switch, and say that its backlog is in.
 func (s *Manager) standsInFor(h *state.Hold) bool {
-	return h.InForce && !h.Always && s.inTouch() && s.Links.Listed.Find(func(l *Link) bool {
+	return !s.hasKeepers() && h.InForce && !h.Always && s.inTouch() && s.Links.Listed.Find(func(l *Link) bool {
 		p := l.Peer
-		other := func(k schema.Keeper) bool { return k.Server && !k.Is(l.Key.Name, l.Key.Credential) }
-		return l.Key.Role == wire.Camp && p.Site == h.Site && !(s.hasKeepers() && l.knowsKeepers()) && s.hears(l) &&
-			p.Status().Absence == wire.Present && uint64(p.Status().Commit) >= h.Engaged && p.HeardAt()-p.Opened >= steadyAfter &&
-			!slices.ContainsFunc(booking.Awaited(s.Writes.Tables(), h), other)
+		return l.Key.Role == wire.Camp && p.Site == h.Site && s.hears(l) &&
+			p.Status().Absence == wire.Present && uint64(p.Status().Commit) >= h.Engaged && p.HeardAt()-p.Opened >= steadyAfter
 	}) != nil
 }
 

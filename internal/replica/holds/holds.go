@@ -61,9 +61,7 @@ type Host interface {
 	Owed() []bayou.Name
 	// Keep saves a write that has been added to the log.
 	Keep(*bayou.Write)
-	// These return nil if there is no such link.
-	LinkTo(name string) *Link
-	ParentLink() *Link
+	ParentLink() *Link // or nil
 }
 
 // Links are the replica's connections.

@@ -127,14 +127,10 @@ func (k *keeper) borrows(l *Link, h *state.Hold) bool {
 	if k.book.Moved || k.hasRetired() || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.head() {
 		return false
 	}
-	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
+	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10))
 }
 
-func (l *Link) knowsKeepers() bool { return l.Build.Level >= booking.KeepersLevel }
-
-func (l *Link) mayBorrow() bool {
-	return l.Peer.Greeted() && !l.Peer.Far() && !l.ToVoter() && l.knowsKeepers()
-}
+func (l *Link) mayBorrow() bool { return l.Peer.Greeted() && !l.Peer.Far() && !l.ToVoter() }
 
 func (l *Link) isAmong(keepers []schema.Keeper) bool {
 	return slices.ContainsFunc(keepers, func(k schema.Keeper) bool { return k.Is(l.Key.Name, l.Key.Credential) })
@@ -256,7 +252,7 @@ func (k *keeper) Describe(s *wire.Status, l *Link, queued bool) {
 	unanswered := func(a wire.Asked) bool { return a.Since > k.book.Answered || !k.isSaved() }
 	switch {
 	case k.Writes.Tables().HoldCount() == 0:
-	case l.ToVoter() && k.reliesUnheard(), k.dark() && k.Current() && (k.loan != "" || l.knowsKeepers()):
+	case l.ToVoter() && k.reliesUnheard(), k.dark() && k.Current():
 		s.Absence = wire.CutOff
 	case l.ToVoter() && !k.hasKeepers() && !k.book.Unsure && (k.Router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
 		s.Absence = wire.Behind

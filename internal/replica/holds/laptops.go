@@ -66,7 +66,7 @@ func (s *Manager) Greet(l *Link) {
 
 // nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
 func (s *Manager) nameLaptops(l *Link, laptops func() wire.Census) {
-	if !s.IsVoter() || l.Key.Role != wire.Camp || l.Aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.Census.News() {
+	if !s.IsVoter() || l.Key.Role != wire.Camp || l.Aside || l.named != nil && l.namedAt == s.Census.News() {
 		return
 	}
 	names := namesFor(l.Peer.Site, laptops())

@@ -153,9 +153,9 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 		}
 	}
 	for _, m := range laptops {
-		key, l := k.keyOf(m.Name, m.Credential()), k.Host.LinkTo(m.Name)
+		key := k.keyOf(m.Name, m.Credential())
 		noted := slices.ContainsFunc(k.book.Borrowers, func(b schema.Keeper) bool { return b.Key == key })
-		if !noted && key != (schema.Credential{}) && !k.Writes.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
+		if !noted && key != (schema.Credential{}) && !k.Writes.Tables().ShutsOut(key) {
 			k.book.Borrowers = append(k.book.Borrowers, schema.Keeper{Name: m.Name, Key: key})
 		}
 	}
