@@ -154,7 +154,7 @@ func (m *merge) holdsObject(slot schema.Slot) schema.Cause {
 		if m.binds(h) && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
 			return schema.CauseOnHold
 		}
-		inside = inside || h.Contains(slot.Window) && m.offer.reliesOn(h, m.req)
+		inside = inside || h.Contains(slot.Window) && m.offer.prefers(h, m.req)
 	}
 	if m.holdOnly && !inside && !m.goesOn(slot) {
 		return schema.CauseOwnHold

@@ -19,7 +19,7 @@ func (r *Replica) loadHolds(signer *origin.Signer) (*holds.Manager, error) {
 	return holds.Load(holds.Config{
 		Env: r.local, Host: holdsHost{r}, Retiring: r.Retiring,
 		Links:  holds.Links{Open: of(&r.links.open), Voters: of(&r.links.voters), Listed: of(&r.links.listed), Nearby: of(&r.links.nearby)},
-		Writes: r.db.log, Router: r.router, Directory: r.members.dir, Census: r.census, Revocations: r.db.revocations, Contact: &r.touch,
+		Writes: r.db.log, Router: r.router, Directory: r.members.dir, Census: r.census, Revocations: r.db.revocations, Contact: &r.touch, Slept: r.clock.Slept,
 	}, signer)
 }
 
@@ -61,10 +61,13 @@ func (r *Replica) tickHolds() {
 }
 
 func (r Reporter) explainHolds() string {
-	if !r.voter.heldBack() {
-		return ""
+	switch {
+	case r.voter.heldBack():
+		return r.holds.Explain()
+	case r.voter.voting() && r.voter.primary == nil:
+		return r.holds.ExplainUnready()
 	}
-	return r.holds.Explain()
+	return ""
 }
 
 func (r *Replica) receivePresence(l *Link, m wire.Presence) {

@@ -145,3 +145,24 @@ func serverBelowKeepers(t *testing.T) *rig {
 	g.switchOn().commit(log.commitAll()[0])
 	return g
 }
+
+// Only the wall clock tells how long it was off, and that is no ground for a cover.
+func TestAServerThatBootsInAnOutagePrefersItsHoldAtOnce(t *testing.T) {
+	for off, want := range map[time.Duration]string{5 * time.Second: "T-31", holds.CutOffAfter: "T-14"} {
+		g, log := serverWithAHoldOf(t)
+		other := putOfT14
+		other.Resource.ID = "T-31"
+		log.Accept("other", byAdmin(other), time.Unix(1e9, 0))
+		g.commit(log.commitAll()[0])
+		g.pass(20*time.Second, nil)
+		g.now += off
+		g.restart()
+		g.pass(10*time.Second, nil)
+		slot := schema.Window{Start: heldFrom, End: heldFrom + 1}
+		need := booking.Need{Resource: "T-31", Window: slot, Else: []booking.Fallback{{Resource: "T-14"}}}
+		book := booking.Request{Op: booking.Book, By: schema.Author{Name: "e41", Rights: schema.Dispatcher}, Needs: []booking.Need{need}}
+		if r := g.send(new(Session), Submission{ID: "app.by=e41:1", Body: book.Encode()}); len(r.Slots) != 1 || r.Slots[0].Resource != want || r.CoveredBy != "" {
+			t.Errorf("after %v off, the answer is %+v", off, r)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type medianClock struct {
 	ownThen          time.Time
 	pausedAt, wokeAt time.Duration // the last pause, in which the monotonic clock ran on
 	jumpedAt         time.Duration // when the wall clock last jumped ahead of the monotonic one; zero if it never has
+	jumped           time.Duration // by how much it has in all
 
 	// agreed is the last median that a second clock bore out, and ownAgreed is this replica's clock then.
 	// It outlasts the links, so that a clock which was outvoted doesn't win when the others are out of touch.
@@ -73,7 +74,7 @@ func (c *medianClock) look() {
 	}
 	set := c.ownThen.Sub(own) > agreementMax // a jump ahead may be only a suspend
 	if !c.ownThen.IsZero() && own.Sub(c.ownThen) >= clockJumpMin {
-		c.jumpedAt = now
+		c.jumpedAt, c.jumped = now, c.jumped+own.Sub(c.ownThen)
 		if agree(own, c.ownThen.Add(c.slowBy)) {
 			c.slowBy = 0 // somebody has set it right
 			set = set || own.Sub(c.ownThen) > agreementMax
@@ -83,6 +84,12 @@ func (c *medianClock) look() {
 		c.sets++
 	}
 	c.lookedAt, c.ownThen = now, own
+}
+
+// Slept returns how long the machine may have been suspended in this run, unseen by the monotonic clock. A wall clock that was set ahead counts too.
+func (c *medianClock) Slept() time.Duration {
+	c.look()
+	return c.jumped
 }
 
 // doubts reports whether the times that a link has told may have been carried through a suspend, in which the monotonic

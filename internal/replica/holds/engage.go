@@ -54,8 +54,10 @@ const (
 )
 
 func (s *Manager) switchHolds(v Seat, moment time.Time) (first bool) {
+	s.countSleep()
 	now := s.Now()
-	if now-s.lookedAt < switchEvery {
+	// A voter's first look comes before its first link, or it would miss what the others tell it then.
+	if now-s.lookedAt < switchEvery && (s.servers != nil || !s.IsVoter()) {
 		return false
 	}
 	if s.servers != nil && now-s.lookedAt >= breakMin {
@@ -95,6 +97,21 @@ func (s *Manager) switchHolds(v Seat, moment time.Time) (first bool) {
 		s.cleared = v.Primary
 	}
 	return first && len(writes) > 0
+}
+
+// countSleep makes a suspend look like a pause, in which the monotonic clock runs on. It comes before any use of the time of a word.
+func (s *Manager) countSleep() {
+	by := s.Slept() - s.slept
+	if by == 0 {
+		return
+	}
+	s.slept, s.lookedAt = s.slept+by, s.lookedAt-by
+	for id, news := range s.servers {
+		if news.at -= by; news.own != 0 {
+			news.own -= by
+		}
+		s.servers[id] = news
+	}
 }
 
 func (s *Manager) author() schema.Author { return origin.AuthorOf(s.Self.Name, s.Credential) }
@@ -206,7 +223,7 @@ func (s *Manager) exposed(h *state.Hold) bool {
 
 // Clears reports whether a voter's primary may decide writes.
 func (s *Manager) Clears(v Seat) bool {
-	if s.cleared == v.Primary && s.Now()-s.lookedAt < breakMin {
+	if s.countSleep(); s.cleared == v.Primary && s.Now()-s.lookedAt < breakMin {
 		return true
 	}
 	if s.cleared = 0; !s.inCharge(v) || !slices.ContainsFunc(s.Writes.Tables().Holds(), s.exposed) {
@@ -220,6 +237,16 @@ func (s *Manager) Explain() string {
 	for _, h := range s.Writes.Tables().Holds() {
 		if s.exposed(h) {
 			return fmt.Sprintf("commits wait up to %v for word of %s, which may be relying on the hold %s", engageAfterStart, h.Site, h.ID)
+		}
+	}
+	return ""
+}
+
+// ExplainUnready says which site a voter would wait for if it became the primary now.
+func (s *Manager) ExplainUnready() string {
+	for _, h := range s.Writes.Tables().Holds() {
+		if s.exposed(h) && !s.isDue(h, s.Now()) {
+			return fmt.Sprintf("this voter waits up to %v for word of %s, which may be relying on the hold %s, and could not yet take the primary's place, so leave the other voters alone", engageAfterStart, h.Site, h.ID)
 		}
 	}
 	return ""
@@ -266,6 +293,7 @@ func (s *Manager) hears(l *Link) bool {
 
 // isFresh reports whether word that was read at some time can't have waited through a pause, after which it may come before the first look.
 func (s *Manager) isFresh(readAt time.Duration) bool {
+	s.countSleep()
 	return readAt >= s.drainedAt && readAt-s.lookedAt < pauseMin
 }
 
@@ -312,6 +340,7 @@ func (s *Manager) noteReliance(site string, at bayou.CSN) {
 
 // share tells the other voters, since a server need not be linked to the primary itself.
 func (s *Manager) share(now time.Duration) {
+	s.countSleep()
 	var sites wire.Sites
 	for id, news := range s.servers {
 		if news.own != 0 && now-news.own < engageAfter && (id.key != schema.KeyID{} || id.site == s.Self.Site) {

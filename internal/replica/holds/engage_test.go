@@ -23,6 +23,7 @@ var (
 // startedVoter has heard nobody yet, and its clock begins at zero.
 func startedVoter(now *time.Duration) *Manager {
 	s := &Manager{servers: map[serverID]serverNews{}}
+	s.Slept = func() time.Duration { return 0 }
 	s.Env = &local.Env{Now: func() time.Duration { return *now }}
 	s.Writes, s.Census = bayou.NewLog(new(booking.Rules), 1, nil, s.Now), new(census.Census)
 	return s

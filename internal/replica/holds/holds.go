@@ -5,7 +5,7 @@
 // The two ends of a dead link can't talk, so each goes by its own clock (engage.go, reliance.go):
 //
 //  1. The primary puts a hold in force after engageAfter without word of the site's server.
-//  2. A primary that is new, or wakes from a pause, decides nothing else until it has done that or heard the site.
+//  2. A primary that is new, or wakes from a pause or a suspend, decides nothing else until it has done that or heard the site.
 //  3. The site relies on the hold only after CutOffAfter, which leaves time for that write, and for an election.
 //
 // A hold is not stood down before every write that was covered under it has committed (keeper.go, standdown.go):
@@ -48,7 +48,8 @@ type Config struct {
 	Census      *census.Census
 	Revocations *auth.Watch
 	Contact     *clock.LastContact
-	Retiring    bool // the replica runs for the last time, and is to leave the keepers
+	Slept       func() time.Duration // see clock.Clock.Slept
+	Retiring    bool                 // the replica runs for the last time, and is to leave the keepers
 }
 
 // A Host is the rest of the replica.
@@ -101,6 +102,7 @@ type Manager struct {
 	relied    map[string]bayou.CSN // by site, as in wire.Site
 	began     time.Duration        // listening for those
 	lookedAt  time.Duration
+	slept     time.Duration // by which that and the times of servers have been put back
 	deafUntil time.Duration // after a pause of its own, a silence proves nothing before this
 	drainedAt time.Duration // and nor does word that is read before this
 	cleared   uint64        // the Seat.Primary that may decide writes, since no silent site's hold was left dormant

@@ -58,8 +58,12 @@ func (s *Manager) ShareLaptops() {
 	}
 }
 
-// Greet tells a peer that has just said Hello, and the voters, what that changes about laptops.
+// Greet tells a peer that has just said Hello, and the voters, what that changes about laptops. Another voter
+// is told of the servers at once, and so has that word before it has the log.
 func (s *Manager) Greet(l *Link) {
+	if l.InGroup() && s.Writes.Tables().HoldCount() > 0 {
+		s.share(s.Now())
+	}
 	s.nameLaptops(l, s.liveLaptops)
 	s.ReportLaptops()
 }

@@ -125,10 +125,17 @@ func (r *reliance) Reach() booking.Reach {
 	server := r.Links.Nearby.Find(func(l *Link) bool { return r.isOwnServer(l) && l.Peer.Status().Absence == wire.CutOff })
 	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.Router.Lost() || r.Router.Unproven(r.Now()) > 0)
 	switch {
-	case !cutOff && !r.dark():
-		return booking.InTouch
 	case cutOff:
 		return booking.CutOff
+	case r.seemsCutOff():
+		return booking.SeemsCutOff
+	case r.dark():
+		return booking.Apart
 	}
-	return booking.Apart
+	return booking.InTouch
+}
+
+// seemsCutOff goes by the wall clock, for a server that has started in an outage, and for its laptops.
+func (r *reliance) seemsCutOff() bool {
+	return r.Router.Lost() && r.Contact.Age(r.Wall(), r.outOfTouch()) >= CutOffAfter && (r.Self.Role == wire.Camp || r.Links.Nearby.Find(r.isOwnServer) != nil)
 }
