@@ -15,6 +15,16 @@ groups:
             If it waits for a voter that will never come back, `emberline voters remove --lost NAME` ends the wait.
             See "A lost voter, and no primary" and "Lost majority" in docs/emergencies.md.
 
+      - alert: EmberlineSiteAwaited
+        expr: emberline_awaited_sites > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The voters have started cold, and commit nothing until they have heard from {{ $labels.sites }}.
+            Was any voter put back to a snapshot? If so, bring those sites in reach. If not, you may run
+            the `emberline voters force` that `emberline status` at a voter gives. See "A cold start" in docs/emergencies.md.
+
       - alert: EmberlineAlarm
         expr: emberline_alarm == 1
         labels: {severity: page}

@@ -50,6 +50,17 @@ cases() {
 		fork     CAMPS_FIRST    3      -     3       1        -DSITES=2
 		fork     MEMORY         3      -     3       1        -DSITES=3
 		fork     NAMING         3      -     3       2        -DSITES=3
+		safe     NOTHING        3      -     2       3        -DCOLD
+		safe     NOTHING        3      -     3       2        -DCOLD
+		safe     NOTHING        3      -     2       3        -DCOLD -DLOST=1
+		fork     EVERY_SITE     3      -     2       2        -DCOLD
+		fork     COMPARING      3      -     2       2        -DCOLD
+		fork     MISSING        3      -     2       2        -DCOLD
+		fork     NO_COUNTER     3      -     2       3        -DCOLD
+		fork     UNTIL_HELD     3      -     2       4        -DCOLD
+		fork     ANEW           3      -     2       4        -DCOLD
+		fork     ALL_JUDGE      3      -     3       2        -DCOLD
+		fork     LOST_COLD      3      -     2       1        -DCOLD -DLOST=1
 		safe     NOTHING        3      2     2       2        -DPASSED_OVER
 		fork     LINEAGE        3      2     2       1        -DPASSED_OVER
 		fork     ASTRAY         3      2     2       1        -DPASSED_OVER
@@ -116,6 +127,8 @@ check() {
 		file=restored.pml
 	elif [[ " $* " == *' -DSITES='* ]]; then
 		file=standing.pml
+	elif [[ " $* " == *' -DCOLD '* ]]; then
+		file=cold.pml
 	elif [[ " $* " == *' -DPASSED_OVER '* ]]; then
 		file=passed.pml
 	elif [[ " $* " == *' -DREPLACING '* ]]; then

@@ -31,6 +31,7 @@ type replicaFlags struct {
 	TCPOnly    bool     `name:"tcp-only" help:"Keep links between sites on TCP. Use this if your network slows UDP down; one that blocks it needs no setting."`
 	KeepLog    uint32   `placeholder:"N" help:"At a voter, keep the author, note and request of only about this many committed writes. Default: of all. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
+	CounterDir string   `env:"EMBERLINE_COUNTER_DIR" default:"/dev/shm" placeholder:"DIR" help:"A folder in memory, in which a voter keeps the counter that tells a restart of the program from a reboot or a snapshot. Default: /dev/shm."`
 }
 
 func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
@@ -45,7 +46,7 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 	}
 	log = log.With("replica", identity.Name)
 	return node.Config{
-		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
+		Dir: c.Data, Identity: identity, KeyDir: c.Identity, CounterDir: c.CounterDir, Site: c.Site,
 		Listen: c.Listen, Locate: func() (string, bool) { return c.locate(c.Join) }, Join: c.Join,
 		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, TCPOnly: c.TCPOnly},
 		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"emberline/client"
+	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
@@ -23,6 +24,7 @@ func (o *operator) newMetrics() http.Handler {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(o.node.Status(), out) }),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectAwaited(o.node.AwaitedSites(), out) }),
 	)
 	if o.identity.Role == trust.Voter {
 		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), out) }))
@@ -68,6 +70,11 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 		emit(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent over a live link.", float64(l.Sent), peer)
 		emit(prometheus.CounterValue, "link_received_bytes_total", "Bytes received over a live link.", float64(l.Received), peer)
 	}
+}
+
+func collectAwaited(sites []string, out chan<- prometheus.Metric) {
+	desc := prometheus.NewDesc("emberline_awaited_sites", "Sites that this voter waits for after a cold start.", []string{"sites"}, nil)
+	out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(len(sites)), strings.ToValidUTF8(commit.NameSites(sites), "?"))
 }
 
 // loneSeriesMax bounds the lone replicas that have series of their own.

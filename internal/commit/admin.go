@@ -170,7 +170,11 @@ func (a *Admin) Awaited(req *AdminRequest) string {
 	case req.cleared:
 		return "the primary has yet to commit the removal"
 	}
-	return cmp.Or(string(a.group.loss.refusal(req.lost)), a.group.loss.delay(a.roster.VotersBut(req.lost)), "the remaining voters are electing a primary")
+	last := "the remaining voters are electing a primary"
+	if sites := a.group.AwaitedSites(); len(sites) > 0 {
+		last = "a remaining voter has started cold, so the voters wait for " + NameSites(sites) + "; bring those in reach, or force an election and then remove the lost voters"
+	}
+	return cmp.Or(string(a.group.loss.refusal(req.lost)), a.group.loss.delay(a.roster.VotersBut(req.lost)), last)
 }
 
 // End stops the asking. A change that the primary has already begun may still come about.

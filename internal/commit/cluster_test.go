@@ -131,9 +131,10 @@ type voter struct {
 	record       Record       // for the next start; its host keeps each change at once
 	lastRecord   Record       // as the group last had it
 
-	kept        Roster // apart from the disk
-	disk        disk   // durable
-	cache       disk   // as last written
+	counter     Counter // in its machine's memory
+	kept        Roster  // apart from the disk
+	disk        disk    // durable
+	cache       disk    // as last written
 	point       store.SyncPoint
 	syncing     *disk
 	syncingUpTo store.SyncPoint
@@ -232,7 +233,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Record: v.record, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Record: v.record, Counter: v.counter, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -252,6 +253,9 @@ func (v *voter) start() {
 }
 
 func (v *voter) crash() {
+	if v.group != nil {
+		v.counter = v.group.Counter()
+	}
 	for _, peer := range v.voters {
 		v.disconnect(peer)
 		v.links[peer.index].inbox, v.links[peer.index].epoch = nil, 0
@@ -261,6 +265,17 @@ func (v *voter) crash() {
 
 func (v *voter) restart() {
 	v.crash()
+	v.start()
+}
+
+// cutPower stops the whole machine, so that the voter's next start is cold.
+func (v *voter) cutPower() {
+	v.crash()
+	v.counter = Counter{}
+}
+
+func (v *voter) reboot() {
+	v.cutPower()
 	v.start()
 }
 
@@ -343,10 +358,10 @@ const campSite = "ridge"
 
 func (v *voter) Sites() (sites []Site) {
 	if len(v.camp) > 0 {
-		sites = append(sites, Site{Name: campSite, Heard: true, Commit: bayou.CSN(len(v.camp))})
+		sites = append(sites, Site{Name: campSite, Heard: true, Live: true, Commit: bayou.CSN(len(v.camp))})
 	}
 	for _, s := range v.servers {
-		sites = append(sites, Site{Name: s.Site, Ahead: s.ahead, Heard: slices.ContainsFunc(s.links, func(l *uplink) bool { return l.to == v })})
+		sites = append(sites, Site{Name: s.Site, Ahead: s.ahead, Live: !v.Revoked(s.Key), Heard: slices.ContainsFunc(s.links, func(l *uplink) bool { return l.to == v && l.group == v.group })})
 	}
 	return sites
 }

@@ -74,6 +74,8 @@ func (g *Group) explainRecovery() string {
 		return g.explainDoubtful(found.inDoubt)
 	case standing == awaitsForce && found.campsAgree:
 		return "An administrator is forcing an election."
+	case standing >= awaitsForce && len(found.awaited) > 0:
+		return explainAwaited(found.awaited) + g.explainHeard() + askAboutSnapshots(g.adviseForce())
 	case standing == awaitsForce, standing == awaitsCamps:
 		why := fmt.Sprintf("This voter has started without a primary, so it waits until %d of the %d camp servers say that they know of nothing later than the voters do.",
 			g.roster.ArbitersFor(nobody), len(g.roster.Arbiters))
@@ -83,6 +85,14 @@ func (g *Group) explainRecovery() string {
 		return why + g.explainHeard() + g.adviseForce()
 	}
 	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(silent)) + g.advise()
+}
+
+// askAboutSnapshots puts the one question before the advice of a force, if there is any.
+func askAboutSnapshots(advice string) string {
+	if advice == "" {
+		return ""
+	}
+	return " Was any voter put back to a snapshot? If so, those sites may hold final results that would be lost, so wait for them. If not, a force loses nothing." + advice
 }
 
 const forgotten = "The only voters that held the latest commits have old or empty data folders. It is safe to bring their own disks back."
@@ -152,14 +162,13 @@ func (g *Group) couldElect(voters, camps quorum.Set) bool {
 func (g *Group) adviseForce() string {
 	inReach := g.loss.inReach()
 	unheard := func(v Voter) bool { _, heard := g.loss.reports[v.ID()]; return !heard && g.roster.Votes(v) }
-	owes := func(v Voter) bool { r, _ := g.loss.reportOf(v); return g.loss.lone.owes(v, r) }
-	if g.clock.now < reconnectTime || slices.ContainsFunc(g.linked, unheard) || slices.ContainsFunc(inReach, owes) {
+	if g.clock.now < reconnectTime || slices.ContainsFunc(g.linked, unheard) || g.loss.listsOwed() {
 		return "" // it is too early to tell
 	}
 	if !g.roster.Votes(g.self) || tooFewToForce(g.roster, inReach) != "" || g.admin.primaryElsewhere(nil) != "" {
 		return ""
 	}
-	sites, fetchable := g.admin.sites(inReach), g.host.Commit()
+	sites, fetchable := g.admin.sites(inReach, nil), g.host.Commit()
 	for _, s := range sites {
 		if !s.Based {
 			fetchable = max(fetchable, s.Commit)

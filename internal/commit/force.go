@@ -40,6 +40,7 @@ type Site struct {
 	Commit bayou.CSN // the last that it claims to have
 	Ahead  bayou.CSN // the last that it has shown without having the log up to there
 	Based  bool      `cbor:",omitempty"` // it starts from a base beyond the voter's log, and so can't deliver the next commit
+	Live   bool      `cbor:",omitempty"` // somebody who could speak for it is neither revoked nor retired
 
 	// Servers are those of a camp that are known, and Told those of them that have said how far they have come. A spare
 	// knows nothing of what another has shown. One that is low on disk can't say, since its laptops go round it.
@@ -51,10 +52,13 @@ type Site struct {
 // with adds what another voter knows of the same site.
 func (s Site) with(o Site) Site {
 	return Site{
-		s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based,
+		s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live,
 		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), s.lone || o.lone,
 	}
 }
+
+// told reports whether Commit and Ahead are all that the site has shown.
+func (s Site) told() bool { return s.Heard && !s.Old && len(s.untold()) == 0 }
 
 // untold names the servers that the voters have yet to hear.
 func (s Site) untold() []string {
@@ -220,7 +224,7 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 		}
 	}
 	var list []string
-	sites, fetchable, waived := a.sites(inReach), commit, waiverOf(req.order.GiveUp)
+	sites, fetchable, waived := a.sites(inReach, nil), commit, waiverOf(req.order.GiveUp)
 	for _, s := range sites {
 		if s.lone && max(s.Commit, s.Ahead) <= commit {
 			continue // there may be thousands, and those that are not heard are named below
@@ -259,7 +263,7 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 // toGiveUp returns the sites that may have shown commits beyond the last that can be fetched.
 func toGiveUp(sites []Site, fetchable bayou.CSN) (lost []Site) {
 	for _, s := range sites {
-		if !s.Heard || s.Old || len(s.untold()) > 0 || max(s.Commit, s.Ahead) > fetchable {
+		if !s.told() || max(s.Commit, s.Ahead) > fetchable {
 			lost = append(lost, s)
 		}
 	}
@@ -267,8 +271,8 @@ func toGiveUp(sites []Site, fetchable bayou.CSN) (lost []Site) {
 }
 
 // sites merges what some voters know of each site, by name. An office is heard only if all its voters are among them,
-// and its learners are linked.
-func (a *Admin) sites(inReach []Voter) []Site {
+// and its learners are linked. Members that are declared lost don't count.
+func (a *Admin) sites(inReach, lost []Voter) []Site {
 	all := map[string]Site{}
 	add := func(s Site) { all[s.Name] = s.with(all[s.Name]) }
 	for _, seat := range a.decided.Arbiters {
@@ -276,7 +280,7 @@ func (a *Admin) sites(inReach []Voter) []Site {
 	}
 	for _, v := range inReach {
 		r := a.group.loss.reports[v.ID()]
-		if add(Site{Name: a.siteOf(v), Heard: true}); r.Heard.Commit > r.Commit {
+		if add(Site{Name: a.siteOf(v), Heard: true, Live: true}); r.Heard.Commit > r.Commit {
 			add(Site{Name: r.Heard.Site, Ahead: r.Heard.Commit})
 		}
 		for _, s := range r.Sites {
@@ -285,9 +289,10 @@ func (a *Admin) sites(inReach []Voter) []Site {
 	}
 	unlinked := slices.DeleteFunc(slices.Clone(a.decided.Learners), func(v Voter) bool { return slices.Contains(a.linked, v) })
 	for _, v := range slices.Concat(a.decided.VotersBut(inReach), unlinked) {
-		s := all[a.siteOf(v)]
-		s.Name, s.Heard = a.siteOf(v), false
-		all[s.Name] = s
+		if s := all[a.siteOf(v)]; !slices.Contains(lost, v) {
+			s.Name, s.Heard, s.Live = a.siteOf(v), false, true
+			all[s.Name] = s
+		}
 	}
 	return mergeSites(slices.SortedFunc(maps.Values(all), func(a, b Site) int { return cmp.Compare(a.Name, b.Name) }), a.group.loss.lone.of(inReach))
 }

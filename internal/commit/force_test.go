@@ -237,7 +237,7 @@ func TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach(t *testing.T) {
 	c.quiesce()
 	learner.crash()
 	c.run(time.Minute)
-	sites := v.group.admin.sites([]Voter{v.group.self})
+	sites := v.group.admin.sites([]Voter{v.group.self}, nil)
 	if got := toGiveUp(sites, bayou.CSN(len(c.commits))); len(got) != 1 || got[0].Name != v.group.siteOf(c.roster.Learners[0]) {
 		t.Errorf("of %+v, a force must name %+v", sites, got)
 	}

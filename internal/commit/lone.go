@@ -8,7 +8,7 @@ import (
 	"emberline/internal/bayou"
 )
 
-// Lone replicas have no part in the commit group. They matter only to a force, for which each is a site like any other.
+// Lone replicas have no part in the commit group. They matter only to a force and to cold voters, for which each is a site like any other.
 // But there may be thousands, so the voters list them to each other seldom, and not at all in a usual failover.
 
 // AllLone, among the sites that a force gives up, stands for every lone replica that would have to be named.
@@ -49,8 +49,8 @@ type loneLists struct {
 }
 
 // next returns this voter's list if that is due, as it is at once for a new force.
-func (l *loneLists) next(obeys uint64) []Lone {
-	if l.clock.now < l.dueAt && l.lists[l.self.ID()].obeys == obeys {
+func (l *loneLists) next(r report) []Lone {
+	if !r.KnowsLone || r.Led || l.clock.now < l.dueAt && l.lists[l.self.ID()].obeys == r.Obeys {
 		return nil
 	}
 	sites := l.host.LoneSites()
@@ -80,7 +80,7 @@ func (l *loneLists) of(voters []Voter) []Site {
 	for _, v := range voters {
 		var sites []Site
 		for _, s := range l.lists[v.ID()].sites {
-			sites = append(sites, Site{Name: s.Name, Heard: s.Heard, Commit: s.Commit, Ahead: s.Ahead, Based: s.Based, lone: true})
+			sites = append(sites, Site{Name: s.Name, Heard: s.Heard, Commit: s.Commit, Ahead: s.Ahead, Based: s.Based, Live: true, lone: true})
 		}
 		l.merged = mergeSites(l.merged, sites)
 	}

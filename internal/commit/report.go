@@ -42,9 +42,14 @@ type report struct {
 	KnowsLone bool          `cbor:",omitempty"`
 	Lone      []Lone        `cbor:",omitempty"` // now and then; see loneLists
 	Pace      time.Duration `cbor:",omitempty"` // see pace.go
+
+	// Release 0.4.0 sends none of these. See cold.go.
+	Cold     doubt     `cbor:",omitempty"`
+	Proposed bayou.CSN `cbor:",omitempty"` // the last in its log, while it has no primary
+	Visitors []Lone    `cbor:",omitempty"` // since its last report
 }
 
-// A doubt says whether a voter's Record puts it in doubt.
+// A doubt says whether a voter's Record puts it in doubt, or whether it is cold.
 type doubt uint8
 
 const (
@@ -81,6 +86,11 @@ func (g *Group) tickReport() {
 
 func (g *Group) publish() {
 	r := g.report()
+	if g.clock.now-g.failover.ledAt >= listLoneAfter || g.forcing() || g.memory.cold {
+		r.Lone = g.loss.lone.next(r)
+	}
+	r.Visitors, g.visitors = g.visitors, nil
+	g.recovery.call.note(r.Visitors)
 	g.loss.note(g.self.ID(), r)
 	g.broadcast(encodeMessage(kindReport, r))
 }
@@ -92,6 +102,7 @@ func (g *Group) report() report {
 		Settled: g.clock.now >= reconnectTime && !g.applier.lags() && g.loss.savingHistory() && g.durable >= g.loss.reporter.point,
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
+	r.KnowsLone, r.Cold = g.host.KnowsLone(), undoubted
 	r.Offered, r.OfferedBy = g.host.Offered()
 	r.SlowDisk, r.Pace = g.syncs.slow(), g.pacer.told(g.clock.now)
 	if g.rosterKept() {
@@ -99,6 +110,9 @@ func (g *Group) report() report {
 	}
 	if m.inDoubt() {
 		r.Doubt = doubted
+	}
+	if m.cold {
+		r.Cold = doubted
 	}
 	if m.outrun() {
 		r.Lacks = m.Heard
@@ -110,10 +124,7 @@ func (g *Group) report() report {
 		r.Obeys = g.force.ID
 	}
 	if !r.Led {
-		r.Sites = g.host.Sites()
-	}
-	if r.KnowsLone = g.host.KnowsLone(); r.KnowsLone && !r.Led && (g.forcing() || g.clock.now-g.failover.ledAt >= listLoneAfter) {
-		r.Lone = g.loss.lone.next(r.Obeys)
+		r.Sites, r.Proposed = g.host.Sites(), g.log.LastCSN(g.log.Last().Index)
 	}
 	for _, req := range g.admin.requests {
 		if req.ID == r.Obeys {
@@ -126,6 +137,7 @@ func (g *Group) report() report {
 func (g *Group) stepReport(from uint64, r report) {
 	v, _ := g.roster.WithID(from)
 	g.loss.note(from, r)
+	g.recovery.call.note(r.Visitors)
 	if !r.Led && g.roster.Counts(v) && g.leader != raft.None && !g.leading() && g.election.hearLeaderless() {
 		must(g.raft.ForgetLeader())
 	}
@@ -148,6 +160,11 @@ func (l *loss) reportOf(v Voter) (report, bool) {
 // inReach lists the voters that report.
 func (l *loss) inReach() []Voter {
 	return slices.DeleteFunc(slices.Clone(l.decided.Voters), func(v Voter) bool { _, heard := l.reportOf(v); return !heard })
+}
+
+// listsOwed reports whether one of those has yet to list the lone replicas that it knows.
+func (l *loss) listsOwed() bool {
+	return slices.ContainsFunc(l.inReach(), func(v Voter) bool { return l.lone.owes(v, l.reports[v.ID()].report) })
 }
 
 func (l *loss) savingHistory() bool { return l.reporter.saving && l.reporter.commit == l.host.Commit() }

@@ -30,6 +30,7 @@ type seat struct {
 	written store.SyncPoint // of the last change that responses have to wait for
 	durable store.SyncPoint
 	syncs   syncPace
+	ends    logEnds
 
 	decided    Roster          // the newest that it has heard of
 	roster     Roster          // that it goes by: the same, or a provisional one (force.go)
@@ -87,11 +88,13 @@ func (s *seat) reincarnate() {
 // save makes a change that later responses wait for.
 func (s *seat) save(change store.GroupChange) store.SyncPoint {
 	s.written = s.host.Save(change)
+	s.ends.waiting = append(s.ends.waiting, logEnd{s.written, s.log.Last()})
 	return s.written
 }
 
 func (s *seat) saved(m store.SyncPoint, waited time.Duration, over bool) {
 	s.durable = max(s.durable, m)
+	s.ends.saved(m)
 	if s.syncs.note(waited, s.clock.now); over {
 		s.syncs.noteWait(waited)
 	}

@@ -50,6 +50,7 @@ const (
 	contradicted
 	awaitsForce
 	awaitsCamps
+	awaitsSites
 	follows
 	votes
 	leads
@@ -66,13 +67,15 @@ const (
 //	              or a force is fetching commits
 //	awaitsCamps   there are two offices, and no quorum of       a quorum does, or a force
 //	              camps says that it knows nothing later
+//	awaitsSites   the cold voters suffice by themselves, and    every site has, or a force
+//	              a site has yet to show nothing later
 //	follows       it is restored, and another voter has more    it has fetched them
 //	              commits; or a force has yet to jump
 //	votes         its log is below its floor, or lacks a        it has caught up, or a force
 //	              commit or roster that it has heard of
 //	leads         otherwise
 //
-// A primary's marker ends each of the first four too. model/standing.pml checks these rules.
+// A primary's marker ends each of the first five too. model/standing.pml checks these rules.
 func (g *Group) standing(polling bool) standing {
 	found, forced := g.recovery.found, g.provisional()
 	switch {
@@ -84,6 +87,8 @@ func (g *Group) standing(polling bool) standing {
 		return awaitsForce
 	case polling && !forced && !found.campsAgree:
 		return awaitsCamps
+	case polling && !forced && len(found.awaited) > 0:
+		return awaitsSites
 	case forced && !g.force.jumped, !forced && g.memory.fetching():
 		return follows
 	case !g.recovery.held, !forced && (g.memory.outrun() || g.LoggedRoster().Epoch < g.memory.Heard.Epoch):
@@ -96,12 +101,13 @@ func (g *Group) standing(polling bool) standing {
 type memory struct {
 	*seat
 	Record
+	cold   bool            // see cold.go
 	mark   bayou.Point     // it once had the commits up to here
 	needed store.SyncPoint // it stays in doubt until this is durable
 }
 
 func newMemory(s *seat, cfg Config) *memory {
-	m := &memory{seat: s, Record: cfg.Record, mark: cfg.Mark}
+	m := &memory{seat: s, Record: cfg.Record, cold: !cfg.Counter.fits(s.log.Log), mark: cfg.Mark}
 	m.Restored, m.GivenUp = m.Restored || s.log.Empty(), slices.Sorted(slices.Values(m.GivenUp))
 	if s.host.Commit() < cfg.Mark.Commit {
 		// One that has made up for this mark may have stopped before it applied the proposals.
@@ -181,8 +187,8 @@ func (m *memory) giveUp(sites []string) {
 // endDoubt does so once the voter's disk has all that it may have promised, by the word of voters that are not in doubt.
 func (g *Group) endDoubt() {
 	m, r := g.memory, g.recovery
-	if m.inDoubt() && r.held && g.durable >= max(r.heldMark, m.needed) && (!r.forced || g.Current()) {
-		m.Restored, m.Moved = false, false
+	if (m.inDoubt() || m.cold) && r.held && g.durable >= max(r.heldMark, m.needed) && (!r.forced || g.Current()) {
+		m.Restored, m.Moved, m.cold = false, false, false
 	}
 }
 

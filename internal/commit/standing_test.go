@@ -115,7 +115,7 @@ func TestSnapshotsOfAllVotersWaitForTheLastCamp(t *testing.T) {
 			c.darken(c.servers[0]) // which alone has the later commits
 			putBack(old...)
 			clear(c.terms)
-			if c.run(reconnectTime - time.Second); !strings.Contains(c.voters[0].group.Explain(), "gives the camps up to 5s") {
+			if c.mustNotCommit(); !strings.Contains(c.voters[0].group.Explain(), "no later commits: camp-1.") {
 				t.Errorf("it says %q", c.voters[0].group.Explain())
 			}
 			c.voters[0].group.HearOf(bayou.CSN(len(c.commits)), "camp-1", 0)

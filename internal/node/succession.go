@@ -46,6 +46,16 @@ func (n *Node) Disputed() string {
 	return ""
 }
 
+// AwaitedSites names the sites for which a voter waits after a cold start.
+func (n *Node) AwaitedSites() (names []string) {
+	n.shell.Load().look(func(r replica.Reporter) {
+		if _, group := r.Inspect(); group != nil {
+			names = group.AwaitedSites()
+		}
+	})
+	return names
+}
+
 // Reclaim has a stopped voter count as restored, so that at its next start it takes its key back from any other machine.
 func Reclaim(dir string, id *trust.Identity) error {
 	if id.Role != trust.Voter {

@@ -157,6 +157,7 @@ func (r *Replica) close(l *Link) {
 
 // leave takes a link away from the parts that use it.
 func (r *Replica) leave(l *Link) {
+	r.voter.noteVisit(l)
 	r.links.remove(l)
 	r.router.Remove(l.Peer)
 	r.voter.unlinkArbiter(l)

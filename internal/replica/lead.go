@@ -103,6 +103,22 @@ func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer schema.KeyID) {
 	}
 }
 
+// noteVisit passes on what a laptop has said for itself or its site, on a link that is about to end.
+func (v *voter) noteVisit(l *Link) {
+	if v == nil || v.group.Leader() != "" || !l.Peer.IsLaptop() || !l.Session.Answered() {
+		return
+	}
+	if status := l.Peer.Status(); len(v.census.LoneNamed(l.Key.Name)) == 1 {
+		v.group.NoteVisit(l.Key.Name, max(status.Commit, status.Ahead))
+		return
+	}
+	for _, s := range (host{v}).Sites() {
+		if s.Name == l.Peer.Site && s.Heard && len(s.Servers) == 0 {
+			v.group.NoteVisit(s.Name, max(s.Commit, s.Ahead))
+		}
+	}
+}
+
 // noteCamps keeps the camps that a camp's server names.
 func (l *Link) noteCamps(members []wire.Member) {
 	for _, m := range members {
@@ -139,11 +155,11 @@ func (h host) Sites() []commit.Site {
 			sites[m.Site], served[m.Site] = commit.Site{}, true
 		}
 	}
-	camps := slices.Clone(h.members.succession.own.Camps)
+	var camps []string
 	for _, l := range h.links.open {
 		camps = append(camps, l.lead.camps...)
 	}
-	for _, name := range camps {
+	for _, name := range slices.Concat(h.members.succession.own.Camps, camps) {
 		sites[name], served[name] = commit.Site{}, true
 	}
 	for name, servers := range h.campServers() {
@@ -166,12 +182,37 @@ func (h host) Sites() []commit.Site {
 		sites[l.Peer.Site] = s
 	}
 	var list []commit.Site
+	live := h.liveSites(camps)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		s := sites[name]
-		s.Name = name
+		s.Name, s.Live = name, live[name]
 		list = append(list, s)
 	}
 	return list
+}
+
+// liveSites says of each site whether it has a server that is neither revoked nor retired. One that has never had
+// a server goes by its laptops. The given camps, which others name, may be newer than the census. The commit group knows its own offices.
+func (h host) liveSites(camps []string) map[string]bool {
+	byServers, live := map[string]bool{}, map[string]bool{}
+	for _, name := range camps {
+		live[name] = true
+	}
+	for e := range h.census.All {
+		stays := !hasLeft(e) && !h.db.revocations.Barred().Finally(e.Credential())
+		if e.Role == wire.Camp {
+			byServers[e.Site] = byServers[e.Site] || stays
+		} else if e.Role == wire.Laptop && stays && !h.census.IsLone(e.Name) && !h.census.IsLone(e.Site) {
+			live[e.Site] = true
+		}
+	}
+	for _, m := range h.members.dir.All() {
+		if m.Role == wire.Voter {
+			delete(live, m.Site) // a laptop can't speak for an office
+		}
+	}
+	maps.Copy(live, byServers)
+	return live
 }
 
 // siteServersMax bounds what a thief's made-up servers add to the voters' reports.
@@ -203,9 +244,14 @@ func (h host) TakesPart(v commit.Voter) bool {
 	return l != nil && l.Peer.Greeted() && l.Build.Level >= h.db.level() && !l.Peer.Status().Full && l.Peer.Status().Primary != ""
 }
 
+// hasLeft reports whether a replica has retired, and has taken no write since.
+func hasLeft(e wire.Report) bool { return e.HasRetired() && e.Tentative == 0 }
+
 func (h host) KnowsLone() bool {
-	for range h.census.AllLone {
-		return true
+	for e := range h.census.AllLone {
+		if !hasLeft(e) {
+			return true
+		}
 	}
 	return false
 }
@@ -220,6 +266,9 @@ func (h host) LoneSites() []commit.Lone {
 	}
 	sites := make([]commit.Lone, 0, h.census.Len())
 	for e := range h.census.AllLone {
+		if hasLeft(e) {
+			continue
+		}
 		if len(sites) == 0 || sites[len(sites)-1].Name != e.Name {
 			sites = append(sites, commit.Lone{Name: e.Name, Heard: true})
 		}

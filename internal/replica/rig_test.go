@@ -167,6 +167,9 @@ func (g *rig) must(err error) {
 func (g *rig) step(in Input) Output {
 	out := g.Step(in)
 	g.jobs, g.dials, g.moved = append(g.jobs, out.Jobs...), append(g.dials, out.Dial...), g.moved || out.Moved
+	if out.Counter != nil {
+		g.cfg.Counter = *out.Counter
+	}
 	if g.observe != nil {
 		g.observe(out)
 	}

@@ -194,6 +194,9 @@ func (j Joint) All(holds func(Roster) bool) bool {
 	return !slices.ContainsFunc(j, func(r Roster) bool { return !holds(r) })
 }
 
+// Any reports whether something holds for some roster.
+func (j Joint) Any(holds func(Roster) bool) bool { return slices.ContainsFunc(j, holds) }
+
 // Suffices is that of each roster.
 func (j Joint) Suffices(s Set) bool { return j.All(func(r Roster) bool { return r.Suffices(s) }) }
 

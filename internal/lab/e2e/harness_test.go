@@ -49,6 +49,7 @@ func buildAndRun(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	os.Setenv("EMBERLINE_COUNTER_DIR", dir)
 	if emberline, err = clustertest.Build(dir); err != nil {
 		return err
 	}

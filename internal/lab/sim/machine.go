@@ -26,6 +26,7 @@ type machine struct {
 	roster       commit.Roster      // a voter keeps it beside its key, so it outlives the disk
 	succession   replica.Succession // likewise
 	mark         markFile           // beside the key too
+	counter      commit.Counter     // in its memory
 	slowUntil    time.Duration
 	slowSync     time.Duration // until then; zero if the disk is erratic
 	space        flush.Space
@@ -124,7 +125,7 @@ func (m *machine) crash() {
 		p.ends[0].close()
 	}
 	if powerCut {
-		m.mark.current, m.checkpoint = m.mark.synced, m.olderCheckpoint
+		m.mark.current, m.checkpoint, m.counter = m.mark.synced, m.olderCheckpoint, commit.Counter{}
 	}
 	p.dead, m.process = true, nil
 	m.disk.crash(w.chance)

@@ -62,7 +62,7 @@ func startProcess(m *machine) {
 	p.replica = must(replica.New(replica.Config{
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: schema.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
-		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysScratch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
+		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, Counter: m.counter, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysScratch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
 		Spilling: spill.Policy{File: &spillFile{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },
 		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
@@ -131,6 +131,9 @@ func (p *process) step(in replica.Input) replica.Output {
 	if out.NextTick > 0 {
 		p.tick.reset(out.NextTick)
 		p.tickDue = p.tick.due
+	}
+	if out.Counter != nil {
+		p.machine.counter = *out.Counter
 	}
 	if out.Mark != nil {
 		p.keepMark(*out.Mark)

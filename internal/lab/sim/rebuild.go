@@ -42,7 +42,7 @@ func (w *world) rebuild() bool {
 		m.crash()
 		former := *m
 		former.label, former.disk, former.doom = m.label+"-old", m.disk.clone(), ""
-		old, m.addr = append(old, &former), m.addr+"-new"
+		old, m.addr, m.counter = append(old, &former), m.addr+"-new", commit.Counter{}
 
 		if w.oneIn(3) {
 			w.note(m.label, "moved to a new machine")

@@ -54,6 +54,7 @@ func (w *world) stealLaptop() {
 	}
 	t.changeStory()
 	t.act()
+	w.forceWhenAdvised("have started cold") // his camp may never be heard, or claim commits that don't exist
 	if w.oneIn(3) {
 		t.deadServer = t.site.server
 	}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/schema"
+)
+
+// awaitedAfter starts the only voter again, and returns the sites that it still waits for after a while.
+func (n *network) awaitedAfter(m *machine, reboot bool) []string {
+	must(m.Tail.Flush())
+	if n.crash(m); reboot {
+		m.cfg.Counter = commit.Counter{}
+	}
+	n.start(m)
+	n.run(time.Minute)
+	return m.voter.group.AwaitedSites()
+}
+
+func TestOnlyARebootWaitsForSitesAndNotForRevokedOnes(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\nvalley camp valley\nscout laptop lookout\nt1 laptop t1\n")
+	m, others := n.hosts[0], n.hosts[1:]
+	n.run(20 * time.Second)
+	for _, o := range others {
+		n.crash(o)
+	}
+	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("server")}})})
+	n.run(20 * time.Second)
+	if got := n.awaitedAfter(m, false); got != nil {
+		t.Fatalf("after a restart it waits for %q", got)
+	}
+	n.mustCommit(m, "hq:1")
+	if got := n.awaitedAfter(m, true); !slices.Equal(got, []string{"lookout", "t1", "valley"}) {
+		t.Fatalf("after a reboot it waits for %q", got)
+	}
+	for _, name := range []string{"scout", "t1", "valley"} {
+		n.start(n.machine(name))
+		n.run(20 * time.Second)
+		n.crash(n.machine(name))
+	}
+	n.mustCommit(m, "hq:2")
+}
+
+func TestColdVotersHearATruckThatStandsInACamp(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\nt1 laptop t1\n")
+	m, truck := n.hosts[0], n.machine("t1")
+	n.run(20 * time.Second)
+	n.crash(truck)
+	truck.cfg.Self.Site = "ridge"
+	n.start(truck)
+	n.run(20 * time.Second)
+	if got := n.awaitedAfter(m, true); got != nil {
+		t.Errorf("it waits for %q", got)
+	}
+}
