@@ -27,7 +27,7 @@ func main() {
 	var o drive.Options
 	flag.Uint64Var(&o.Seed, "seed", rand.Uint64N(1e6), "seeds the load and the faults; timing still differs from run to run")
 	flag.DurationVar(&o.Duration, "duration", 3*time.Minute, "how long load and faults last")
-	flag.IntVar(&o.Voters, "voters", 3, "3 or 5")
+	flag.IntVar(&o.Voters, "voters", 0, "3 or 5 (default 3; two offices take 5, since a single voter does not go on alone)")
 	flag.IntVar(&o.Offices, "offices", 3, "3, or 2 to lose, cut and restore whole offices as well")
 	flag.IntVar(&o.Camps, "camps", 2, "camps, each with a server")
 	flag.IntVar(&o.Laptops, "laptops", 2, "laptops in each camp")
@@ -54,6 +54,11 @@ func main() {
 	}
 	if *selfTest {
 		o.Wide, o.Offices, o.Aimed = true, 2, o.Aimed || !o.Short
+	}
+	if o.Voters == 0 {
+		if o.Voters = 3; o.Offices == 2 {
+			o.Voters = 5
+		}
 	}
 
 	examine := func(path string) int { return verdict(path, *examples, max(int(*places), 1), *selfTest, o.Short) }

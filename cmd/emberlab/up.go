@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -25,7 +26,7 @@ func (f labFlags) apply(do func(*cluster.Cluster) error) error {
 
 // shapeFlags say what a new cluster consists of.
 type shapeFlags struct {
-	Voters  int    `default:"3" help:"Office servers in the commit group."`
+	Voters  int    `placeholder:"N" help:"Office servers in the commit group (default 3, or 5 with --offices 2)."`
 	Offices int    `placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 	Camps   int    `default:"2" help:"Camps, each with one server."`
 	Laptops int    `default:"2" help:"Laptops per camp."`
@@ -34,7 +35,7 @@ type shapeFlags struct {
 }
 
 func (f shapeFlags) spec(dir string, keepLog int) cluster.Spec {
-	return cluster.Spec{Dir: dir, Voters: f.Voters, Offices: f.Offices, Camps: f.Camps, Laptops: f.Laptops, Trucks: f.Trucks, Link: f.Link, KeepLog: keepLog}
+	return cluster.Spec{Dir: dir, Voters: cmp.Or(f.Voters, cluster.UsualVoters(f.Offices)), Offices: f.Offices, Camps: f.Camps, Laptops: f.Laptops, Trucks: f.Trucks, Link: f.Link, KeepLog: keepLog}
 }
 
 type upCmd struct {

@@ -31,7 +31,7 @@ type replicaFlags struct {
 	TCPOnly    bool     `name:"tcp-only" help:"Keep links between sites on TCP. Use this if your network slows UDP down; one that blocks it needs no setting."`
 	KeepLog    uint32   `placeholder:"N" help:"At a voter, keep the author, note and request of only about this many committed writes. Default: of all. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
-	CounterDir string   `env:"EMBERLINE_COUNTER_DIR" default:"/dev/shm" placeholder:"DIR" help:"A folder in memory, in which a voter keeps the counter that tells a restart of the program from a reboot or a snapshot. Default: /dev/shm."`
+	CounterDir string   `default:"/dev/shm" placeholder:"DIR" help:"A folder in memory, in which a voter keeps the counter that tells a restart of the program from a reboot or a snapshot. Default: /dev/shm."`
 }
 
 func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {

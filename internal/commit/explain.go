@@ -195,6 +195,9 @@ func (g *Group) explainArbitration() string {
 	if (knowMore || !g.roster.Counts(g.self)) && len(g.inquiry.campsInTouch()) > 1 {
 		return fmt.Sprintf(" The camps say that commits go on without this voter. It rejoins by itself once it reaches %s, so mend that link, and restore nothing.", whom)
 	}
+	if next, may := g.roster.Failover(inReach); !may && next.OneDisk() && g.roster.TwoOffices() {
+		return fmt.Sprintf(" A single voter does not go on by itself, since final results would then rest on one disk. It is safe to bring %s back.", whom)
+	}
 	if !g.roster.Arbitrated() || !g.couldElect(inReach, nobody.Not()) {
 		return ""
 	}
@@ -250,6 +253,9 @@ func (g *Group) Outlives() string {
 		said = "no further loss"
 	} else if len(verdicts[false]) > 0 {
 		said += ", but not of " + strings.Join(verdicts[false], " or ")
+	}
+	if r.OneDisk() {
+		said += "; final results rest on one disk until another voter is back"
 	}
 	if r.Arbitrated() {
 		said += fmt.Sprintf("; %d of the %d camp servers are ready to break a tie, which takes up to %d", r.ArbitersAmong(ready), len(r.Arbiters), r.ArbitersFor(quorum.SetOf()))

@@ -15,11 +15,16 @@ import (
 	"emberline/internal/long"
 )
 
-var twoOffices = [][]int{{2, 1}, {3, 2}}
+// twoOffices are layouts in which either office may go on alone.
+var twoOffices = [][]int{{2, 2}, {3, 2}}
 
 // eachOffice runs a test once for each office of each layout, with five camps.
 func eachOffice(t *testing.T, test func(t *testing.T, c *cluster, this, other []*voter)) {
-	for _, sizes := range twoOffices {
+	eachOfficeOf(t, twoOffices, test)
+}
+
+func eachOfficeOf(t *testing.T, layouts [][]int, test func(t *testing.T, c *cluster, this, other []*voter)) {
+	for _, sizes := range layouts {
 		for n := 1; n <= 2; n++ {
 			t.Run(fmt.Sprintf("%d+%d/office-%d", sizes[0], sizes[1], n), func(t *testing.T) {
 				t.Parallel()
@@ -61,6 +66,15 @@ func (c *cluster) mustWait(v *voter, says string) {
 	if c.run(20 * time.Second); v.Commit() > had || !strings.Contains(v.group.Explain(), says) {
 		c.t.Fatalf("%s goes from commit %d to %d, and says %q", v.name, had, v.Commit(), v.group.Explain())
 	}
+}
+
+// leaveAlone crashes all other voters, and forces this one to go on.
+func (c *cluster) leaveAlone(v *voter) {
+	c.t.Helper()
+	each(slices.DeleteFunc(slices.Clone(c.voters), func(o *voter) bool { return o == v }), (*voter).crash)
+	c.mustWait(v, "A single voter does not go on by itself")
+	v.forceAsAdvised()
+	c.mustGoOn(v)
 }
 
 // A snapshot is of a voter's whole machine.
@@ -108,9 +122,69 @@ func TestOfficeGoesOnWithoutTheOtherWhichRejoinsWithAnyDisk(t *testing.T) {
 	})
 }
 
+func TestNoVoterGoesOnAloneUnlessItIsForced(t *testing.T) {
+	for _, layout := range []struct{ sizes, first []int }{{[]int{1, 1}, nil}, {[]int{2, 1}, nil}, {[]int{2, 1}, []int{2}}, {[]int{2, 2}, []int{0, 1}}} {
+		for how, stop := range map[string]func(*voter){"crash": (*voter).crash, "stop": func(v *voter) { _ = v.ask(Leave, ""); v.crash() }} {
+			t.Run(fmt.Sprint(layout, how), func(t *testing.T) {
+				t.Parallel()
+				c := newOffices(t, layout.sizes, 3, 1)
+				for _, i := range layout.first {
+					c.voters[i].crash()
+				}
+				c.run(time.Second)
+				c.settle()
+				running := slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v.group == nil })
+				last := running[len(running)-1]
+				c.watch = func() {
+					if c.roster.OneDisk() {
+						t.Fatalf("the roster is %+v", c.roster)
+					}
+				}
+				each(running[:len(running)-1], stop)
+				c.mustWait(last, "A single voter does not go on by itself")
+				c.heal()
+				c.awaitEverybody()
+			})
+		}
+	}
+}
+
+// One that has restarted can't vote before it has heard from the lost voter, or that is declared lost.
+func TestASingleVoterGoesOnWithOneThatWasAbsent(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newOffices(t, []int{2, 1}, 3, 1)
+		left, lost, returning := c.voters[0], c.voters[1], c.voters[2]
+		returning.cut(true, left, lost)
+		c.cutCamps(returning, c.servers...)
+		c.mustGoOn(left)
+		lost.gone = true
+		lost.crash()
+		returning.cut(false, left)
+		if restarts {
+			returning.restart()
+			c.mustWait(returning, lost.Name)
+			returning.mustAsk(RemoveLost, lost.Name)
+		}
+		c.mustGoOn(left)
+	}
+}
+
+func TestStatusSaysWhatSmallOfficesOutlive(t *testing.T) {
+	for want, sizes := range map[string][]int{
+		"no further loss;": {1, 1},
+		"the loss of any one voter or office-2, but not of office-1;": {2, 1},
+		"the loss of any one voter or office-1 or office-2;":          {2, 2},
+	} {
+		c := newOffices(t, sizes, 3, 1)
+		if c.run(5 * time.Second); !strings.HasPrefix(c.primary().group.Outlives(), want) {
+			t.Errorf("%v outlives %q", sizes, c.primary().group.Outlives())
+		}
+	}
+}
+
 func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
 	long.Only(t)
-	eachOffice(t, func(t *testing.T, c *cluster, leading, _ []*voter) {
+	eachOfficeOf(t, [][]int{{2, 1}, {3, 2}}, func(t *testing.T, c *cluster, leading, _ []*voter) {
 		leading[0].mustAsk(HandOver, leading[0].Name)
 		c.part(c.office(1), c.office(2))
 		c.mustGoOn(c.office(1)[0])
@@ -178,7 +252,7 @@ func TestCampsThatRestartLetNoSecondOfficeGoOn(t *testing.T) {
 }
 
 func TestWaitingOfficeNamesTheCampsOnlyIfTheyCanHelp(t *testing.T) {
-	c := newOffices(t, []int{2, 1}, 5, 1)
+	c := newOffices(t, []int{3, 2}, 5, 1)
 	left := c.office(2)[0]
 	c.servers[1].dark, c.servers[3].dark = true, true
 	each(c.office(1), (*voter).crash)
@@ -190,7 +264,7 @@ func TestWaitingOfficeNamesTheCampsOnlyIfTheyCanHelp(t *testing.T) {
 
 func TestOfficeGoesOnThoughTheSamePowerFailureRestartsSomeCamps(t *testing.T) {
 	for _, sizes := range twoOffices {
-		for lost, restarted := range map[int]int{1: 16, 2: 17} {
+		for lost, restarted := range map[int]int{1: 16, 2: 14 + sizes[0]} { // 17 beside an office that is a majority
 			c := newOffices(t, sizes, 35, 1)
 			each(c.office(lost), (*voter).crash)
 			for _, s := range c.servers[:restarted] {
@@ -203,7 +277,7 @@ func TestOfficeGoesOnThoughTheSamePowerFailureRestartsSomeCamps(t *testing.T) {
 
 func TestOfficesThatReachEachOtherNeedNoCamps(t *testing.T) {
 	long.Only(t)
-	for _, sizes := range twoOffices {
+	for _, sizes := range [][]int{{2, 1}, {3, 2}} {
 		// The camps go dark at each stage of a failover.
 		for after := time.Duration(0); after < 4*time.Second; after += 300 * time.Millisecond {
 			c := newOffices(t, sizes, 5, 1)
@@ -231,7 +305,7 @@ func TestOfficeGoesOnWithoutOneWhoseDisksHang(t *testing.T) {
 
 func TestVotersRestartBesideDeadOnes(t *testing.T) {
 	for _, layout := range []struct{ sizes, dead []int }{
-		{[]int{2, 1}, []int{0}}, {[]int{2, 1}, []int{2}}, {[]int{2, 1}, []int{0, 1}},
+		{[]int{2, 1}, []int{0}}, {[]int{2, 1}, []int{2}}, {[]int{2, 2}, []int{0, 1}},
 		{[]int{3, 2}, []int{3, 4}}, {[]int{3, 2}, []int{0, 1, 2}}, {[]int{1, 1, 1}, []int{0}}, {[]int{3}, []int{0}},
 	} {
 		c := newOffices(t, layout.sizes, 5, 1)
@@ -432,8 +506,7 @@ func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
 func TestVoterThatLosesItsDiskAsItReturnsStillHelpsToElect(t *testing.T) {
 	c := newOffices(t, []int{2, 1}, 5, 1)
 	returning, v := c.voters[0], c.voters[2]
-	each(c.office(1), (*voter).crash)
-	c.mustGoOn(v)
+	c.leaveAlone(v)
 	returning.start()
 	c.await("the proposal of its return", func() bool { return v.group.LoggedRoster().Counts(returning.Voter) })
 	returning.crash()
@@ -540,7 +613,7 @@ func TestRandomOfficeFaults(t *testing.T) {
 	if !long.Sweeps() {
 		count = 1
 	}
-	for _, sizes := range [][]int{{2, 1}, {3, 2}, {1, 1, 1}, {2, 2, 1}} {
+	for _, sizes := range [][]int{{2, 1}, {2, 2}, {3, 2}, {1, 1, 1}, {2, 2, 1}} {
 		for seed := range count {
 			t.Run(fmt.Sprintf("voters=%v/seed=%d", sizes, seed), func(t *testing.T) {
 				t.Parallel()
@@ -633,8 +706,7 @@ func (c *cluster) mayForget(victims []*voter) bool {
 func TestLearnerThatIsWipedDuringItsPromotionVotes(t *testing.T) {
 	c := newOffices(t, []int{2, 1}, 5, 1)
 	alone := c.office(2)[0]
-	each(c.office(1), (*voter).crash)
-	c.mustGoOn(alone)
+	c.leaveAlone(alone)
 	learner := c.enrol("learner")
 	learner.site = alone.site
 	learner.start()

@@ -197,7 +197,7 @@ func (a *Admin) primaryElsewhere(givenUp []string) Refusal {
 // tooFewToForce refuses voters that are neither a whole office nor a majority. Absent ones count, since they fetch what they lack.
 func tooFewToForce(roster Roster, inReach []Voter) Refusal {
 	for _, r := range []Roster{roster, roster.Keeping(quorum.SetOf().Not())} {
-		if _, may := r.Failover(quorum.SetOf(inReach...)); may || r.Suffices(quorum.SetOf(inReach...)) {
+		if s := quorum.SetOf(inReach...); r.Suffices(s) || r.Blocks(s) && (r.TwoOffices() || len(inReach) >= r.Majority()) {
 			return ""
 		}
 	}

@@ -23,7 +23,7 @@ func (c *cluster) longestGap(do func()) (longest time.Duration) {
 
 // Each voter is stopped as soon as the one before has started.
 func TestRollingRestartNeedsNoCamps(t *testing.T) {
-	for _, sizes := range [][]int{{1, 1}, {2, 1}, {2, 2}, {3, 1}, {3, 2}, {1, 1, 1}, {3}} {
+	for _, sizes := range [][]int{{2, 1}, {2, 2}, {3, 1}, {3, 2}, {1, 1, 1}, {3}} {
 		for _, down := range []time.Duration{0, 2 * absentAfter} {
 			t.Run(fmt.Sprint(sizes, down), func(t *testing.T) {
 				t.Parallel()
@@ -46,6 +46,22 @@ func TestRollingRestartNeedsNoCamps(t *testing.T) {
 				c.await("all to count again", func() bool { return len(c.roster.Absent) == 0 })
 			})
 		}
+	}
+}
+
+// Neither may commit alone, so commits wait just as long as either is down.
+func TestTwoSingleVotersRestartInTurnWithoutCamps(t *testing.T) {
+	c := newOffices(t, []int{1, 1}, 2, 1)
+	c.darken(c.servers...)
+	for i := range 4 {
+		v := c.voters[i%2]
+		wantRefusal(t, v.ask(Leave, ""), "too few of the other voters")
+		v.crash()
+		c.run(time.Duration(i/2) * 2 * absentAfter)
+		if gap := c.longestGap(v.start); gap > 2*time.Second {
+			t.Errorf("nothing was committed for %v after the start", gap)
+		}
+		c.run(reconnectTime)
 	}
 }
 

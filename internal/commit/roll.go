@@ -52,9 +52,13 @@ func among(members []Voter, set quorum.Set) []Voter {
 	return slices.DeleteFunc(slices.Clone(members), func(v Voter) bool { return !set(v.Key) })
 }
 
-// keepsQuorum reports whether commits would go on under a roster. Only a failover may leave a minority alone.
-func (r roll) keepsQuorum(next Roster) bool {
-	return placed(next, r.siteOf).Suffices(r.fit) && (!next.Minority() || r.Minority())
+// keepsQuorum reports whether commits would go on under a roster.
+func (r roll) keepsQuorum(next Roster) bool { return r.goesOnWith(next, r.fit) }
+
+// goesOnWith reports whether some voters could commit under a roster that the primary may propose. Only a failover leaves
+// a minority alone, since a whole cluster is often stopped voter by voter, and only a force leaves one disk.
+func (r roll) goesOnWith(next Roster, voters quorum.Set) bool {
+	return placed(next, r.siteOf).Suffices(voters) && (!next.Minority() || r.Minority()) && (!next.OneDisk() || len(r.Present()) == 1)
 }
 
 // attendance returns the next roster, with the arbiters and the absent voters as they should be. A voter that has fallen silent
@@ -158,12 +162,7 @@ func (r roll) handOver(to Voter) decision {
 // leave prepares for a voter's stop. If commits need it, it becomes absent while it can still help to decide that,
 // which takes no arbiters. While they need one that is catching up, it has to wait.
 func (r roll) leave(v Voter) decision {
-	// Only a failover leaves a minority alone, since a whole cluster is often stopped voter by voter. Of two offices
-	// with a voter each, though, neither could then be restarted.
-	mayGoOn := func(rest quorum.Set) bool {
-		next := placed(r.Keeping(rest), r.siteOf)
-		return next.Suffices(rest) && (!next.Minority() || r.Minority() || r.TwoOffices() && len(r.Voters) == 2)
-	}
+	mayGoOn := func(rest quorum.Set) bool { return r.goesOnWith(r.Keeping(rest), rest) }
 	fitOrSlow := func(key trust.KeyID) bool { return r.fit(key) || r.slow(key) }
 	heir := r.handOver(Voter{}).heir
 	switch {

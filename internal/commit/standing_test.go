@@ -166,8 +166,7 @@ func TestLoneVoterLeadsAgainIfTheCampsKnowARosterThatOnlyItsLogHas(t *testing.T)
 	t.Parallel()
 	c := newOffices(t, []int{2, 1}, 3, 1)
 	v := c.office(2)[0]
-	each(c.office(1), (*voter).crash)
-	c.mustGoOn(v)
+	c.leaveAlone(v)
 	c.proposing = false
 	c.run(time.Second)
 	next := v.group.roster
@@ -182,7 +181,7 @@ func TestLoneVoterLeadsAgainIfTheCampsKnowARosterThatOnlyItsLogHas(t *testing.T)
 
 func TestFarOfficeCountsAgainUnderSteadyWrites(t *testing.T) {
 	t.Parallel()
-	c := newOffices(t, []int{2, 1}, 3, 1)
+	c := newOffices(t, []int{2, 2}, 3, 1)
 	each(c.office(1), (*voter).crash)
 	c.mustGoOn(c.voters[2])
 	c.distance = 120 * time.Millisecond
@@ -194,14 +193,14 @@ func TestOutlivesCountsOnlyWhatAnElectionCouldUse(t *testing.T) {
 	for want, harm := range map[string]func(c *cluster){
 		"but not of office-1": func(c *cluster) { c.cutCamps(c.voters[2], c.servers...) },
 		"no further loss; 0 of the 3": func(c *cluster) {
-			c.voters[2].witnessing = true
+			c.voters[2].witnessing, c.voters[3].witnessing = true, true
 			c.run(2 * absentAfter)
 			c.darken(c.servers...)
 		},
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
-			c := newOffices(t, []int{2, 1}, 3, 1)
+			c := newOffices(t, []int{2, 2}, 3, 1)
 			c.voters[0].mustAsk(HandOver, c.voters[0].Name)
 			harm(c)
 			if c.run(15 * time.Second); !strings.Contains(c.voters[0].group.Outlives(), want) {

@@ -11,6 +11,9 @@ import (
 
 const moreCamps = "valley camp valley\nlake camp lake\nmesa camp mesa\n"
 
+// twoAndTwo lets either office go on alone.
+const twoAndTwo = twoOffices + "s2 voter south\n"
+
 var allCamps = []string{"ridge", "valley", "lake", "mesa"}
 
 func withArbiters(t *testing.T, machines string) *network {
@@ -27,7 +30,7 @@ func (n *network) mustCommitSoon(m *machine, id string) {
 }
 
 func TestCampsWritesCommitWithoutEitherOffice(t *testing.T) {
-	n := withArbiters(t, twoOffices)
+	n := withArbiters(t, twoAndTwo)
 	for _, lost := range []string{"north", "south"} {
 		if got := n.machine("s1").report().Overview().Outlives; !strings.HasPrefix(got, "the loss of any one voter or north or south; 4 of the 4 camp") {
 			t.Errorf("it outlives %q", got)
@@ -71,7 +74,7 @@ func TestOfficeThatRunsOnAndItsSuccessorsNeverBothCommit(t *testing.T) {
 	long.Only(t)
 	for _, how := range []rebuild{fromBackup, fromFiles, fromNaught} {
 		for _, withoutCamps := range []string{"north", "south"} {
-			n := withArbiters(t, twoOffices)
+			n := withArbiters(t, twoAndTwo)
 			old := n.in("north")
 			copies := []voterCopy{old[0].copied(), old[1].copied()}
 			n.cut(true, "north", "south")

@@ -13,7 +13,7 @@ import (
 
 func TestAVoterReadsPastABacklogForTheCampsRepliesWithoutTakingIt(t *testing.T) {
 	const messages = 8
-	n, full := withArbiters(t, twoOffices), antientropy.OfferQuota.Writes
+	n, full := withArbiters(t, twoAndTwo), antientropy.OfferQuota.Writes
 	left := n.machine("s1")
 	head := left.db.head()
 	for _, m := range n.in("north") {

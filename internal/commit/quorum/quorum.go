@@ -53,6 +53,9 @@ func (r Roster) Present() []Voter {
 // Minority reports whether less than a majority of the voters counts.
 func (r Roster) Minority() bool { return len(r.Voters)-len(r.Absent) < r.Majority() }
 
+// OneDisk reports whether a single voter counts though there are others. Only a force brings that about.
+func (r Roster) OneDisk() bool { return len(r.Absent) > 0 && len(r.Voters)-len(r.Absent) == 1 }
+
 // Alone reports whether the voters that count are a minority, or one of two offices.
 func (r Roster) Alone() bool {
 	present := r.Present()
@@ -136,7 +139,7 @@ func (r Roster) Blocks(s Set) bool { return !r.Suffices(s.Not()) }
 // That majority is of the voters that would go on, who outside two offices include absent ones.
 func (r Roster) ArbitersFor(voters Set) int {
 	n := max(len(r.Arbiters), ArbitersMin)
-	if next, _ := r.Failover(voters); !next.Minority() {
+	if next := r.Keeping(voters); !r.TwoOffices() && !next.Minority() || r.count(voters) >= r.Majority() {
 		return n/2 + 1
 	}
 	return (n + 3) / 2
@@ -173,14 +176,14 @@ func (r Roster) Keeping(s Set) Roster {
 	return r
 }
 
-// Failover returns the roster with which some voters would go on without the rest, if they may. Only in two offices
-// may they be less than a majority. Elsewhere those that were absent make one up, however long they take to catch up.
+// Failover returns the roster with which some voters would go on without the rest, if they may. Only in two offices may they
+// be less than a majority, and never just one. Those that were absent make the number up, however long they take to catch up.
 func (r Roster) Failover(s Set) (next Roster, may bool) {
-	if r.TwoOffices() {
+	if r.TwoOffices() && r.count(s) > 1 {
 		return r.Keeping(func(key trust.KeyID) bool { return s(key) && !slices.Contains(r.Absent, key) }), r.Blocks(s)
 	}
 	next = r.Keeping(s)
-	return next, r.Blocks(s) && !next.Minority()
+	return next, r.Blocks(s) && !next.OneDisk() && (r.TwoOffices() || !next.Minority())
 }
 
 // A Joint is the rosters that may be in force, the oldest first. A quorum must be one in each.

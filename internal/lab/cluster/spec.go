@@ -68,6 +68,14 @@ func (s Spec) resolve() (Spec, error) {
 	return s, err
 }
 
+// UsualVoters is the number for a lab that is given none. Of two offices, each needs two to go on alone.
+func UsualVoters(offices int) int {
+	if offices == 2 {
+		return 5
+	}
+	return usualOffices
+}
+
 // officeOf spreads voters evenly over the offices: 1+1+1 or 2+2+1 over three, 2+1 or 3+2 over two.
 func (s Spec) officeOf(voter int) string {
 	return officeName(voter * cmp.Or(s.Offices, min(s.Voters, usualOffices)) / s.Voters)

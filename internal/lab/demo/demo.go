@@ -32,8 +32,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(cfg.Out, "Starting 2 offices with 3 servers in all, and 2 fire camps, each a server and 2 laptops behind a 600 ms satellite link.")
-	lab, err := cluster.Up(ctx, cluster.Spec{Dir: dir, Binary: cfg.Binary, Voters: 3, Offices: 2, Camps: 2, Laptops: 2, Link: "geo"})
+	fmt.Fprintln(cfg.Out, "Starting 2 offices with 2 servers each, and 2 fire camps, each a server and 2 laptops behind a 600 ms satellite link.")
+	lab, err := cluster.Up(ctx, cluster.Spec{Dir: dir, Binary: cfg.Binary, Voters: 4, Offices: 2, Camps: 2, Laptops: 2, Link: "geo"})
 	if err != nil {
 		return errors.Join(unlessInterrupted(ctx, err), os.RemoveAll(dir))
 	}

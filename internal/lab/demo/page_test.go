@@ -10,7 +10,7 @@ import (
 )
 
 func startDemo(t *testing.T) (r rig, pages []page) {
-	r = newEmptyRig(t, cluster.Spec{Voters: 3, Offices: 2, Camps: 2, Laptops: 2, Link: "geo"})
+	r = newEmptyRig(t, cluster.Spec{Voters: 4, Offices: 2, Camps: 2, Laptops: 2, Link: "geo"})
 	board, err := openSwitchboard(r.lab, r.tokens)
 	r.ok(err)
 	t.Cleanup(board.close)

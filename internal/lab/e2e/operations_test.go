@@ -35,6 +35,12 @@ func readPage(t *testing.T, name string) string {
 	return string(page)
 }
 
+// deployment returns the first deployment without its fourth voter, and the section that adds that one.
+func deployment(t *testing.T) (three, fourth string) {
+	three, fourth, _ = strings.Cut(readPage(t, "docs/deploying.md"), "## A second voter in each office")
+	return three, fourth
+}
+
 // TestEachProcedureOfTheManual types every section of the operator's checklists and of the emergencies,
 // each into a cluster that has just been deployed and backed up as the manual says. The lines under a
 // command must be in its output, and the pages' comments say which disaster happens where.
@@ -48,7 +54,7 @@ func TestEachProcedureOfTheManual(t *testing.T) {
 			sections[title] = text
 		}
 	}
-	deployed := readPage(t, "docs/deploying.md")
+	deployed, fourth := deployment(t)
 	for _, voter := range []string{"hq", "east", "west"} {
 		deployed += strings.ReplaceAll(sections["Backups"], "east", voter)
 	}
@@ -58,6 +64,7 @@ func TestEachProcedureOfTheManual(t *testing.T) {
 	}
 	// What must have happened first, where the section's own comments can't say it.
 	before := map[string]string{
+		"Lost office":        fourth,
 		"A replaced machine": sections["Lost majority"],
 		"Two logs": "<!-- blackout valley laptop -->" +
 			console(`camp$ emberline book T-22 "tomorrow 06:00-07:00" --wait`) +
@@ -99,7 +106,8 @@ func TestOperationsGuide(t *testing.T) {
 	repairOf := func(store string) string { return blockAfter("damage " + store) }
 	t.Run("six machines", func(t *testing.T) {
 		a := newAgency(t)
-		a.follow(readPage(t, "docs/deploying.md") + readPage(t, "internal/lab/e2e/testdata/a_bad_year.txt"))
+		deployed, _ := deployment(t)
+		a.follow(deployed + readPage(t, "internal/lab/e2e/testdata/a_bad_year.txt"))
 		a.expectAllFinal("north3")
 		a.expectPrivate("east.tar", "hq.tar")
 	})

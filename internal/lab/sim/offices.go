@@ -32,7 +32,7 @@ var officeFaults = []fault{
 }
 
 func (s *scenario) drawOffices(c chance) {
-	s.Voters, s.Camps, s.Laptops = pick(c, 3, 5), max(s.Camps, 2+c.IntN(4)), min(s.Laptops, 1)
+	s.Voters, s.Camps, s.Laptops = pick(c, 4, 5), max(s.Camps, 2+c.IntN(4)), min(s.Laptops, 1)
 	s.TwoOffices, s.Stormy = true, s.Stormy+20*time.Second
 }
 
@@ -70,7 +70,7 @@ func (w *world) loseAnOffice() {
 // hamperCamps may leave as many camps dark as the other office can do without, or have all of them just return from a cut.
 func (w *world) hamperCamps(lost *site) (circumstance string) {
 	needed := w.Camps/2 + 1
-	if lost == w.offices()[0] { // the larger
+	if 2*len(w.membersOf(lost)) >= w.Voters { // the rest are no majority
 		needed = (w.Camps + 3) / 2
 	}
 	switch n := w.IntN(3); {
