@@ -5,15 +5,18 @@
 /* The first leader's log begins committed. */
 #define PRIMARY(l) (voter[l].role == LEADER && (voter[l].term == 1 || OWN(l, 1) || OWN(l, 2) || OWN(l, 3) || OWN(l, 4)))
 
-/* The primary promotes or removes the other, which may be itself. */
+/* The primary promotes or removes the other, which may be itself. With SWAPS it removes a voter, and promotes the one learner. */
+#define LEARNERS(l)  ((BIT(VOTERS) - 1) & ~(ROSTER(voter[l].log) | entry[voter[l].log].removed))
+#define CHANGED(l, v) (SWAPS -> (ROSTER(voter[l].log) ^ BIT(v)) | LEARNERS(l) : ROSTER(voter[l].log) ^ BIT(v))
+
 proctype change(byte self, other) {
 end:
 	do
 	:: d_step { PRIMARY(self) && SETTLED(self) && entries < ENTRIES && entry[me.log].epoch < CHANGES && IN_GROUP(self, other) &&
-		MINORITY(FORGETFULS, ROSTER(me.log) ^ BIT(other)) ->
+		(!SWAPS || IN(ROSTER(me.log), other)) && MINORITY(FORGETFULS, CHANGED(self, other)) ->
 		extend(self);
 		entry[entries].removed = entry[entries].removed | (ROSTER(entries) & BIT(other));
-		entry[entries].voters = ROSTER(entries) ^ BIT(other);
+		entry[entries].voters = CHANGED(self, other);
 		entry[entries].epoch++;
 		entry[entries].earlier = entry[entries].roster;
 		entry[entries].roster = entries;

@@ -20,6 +20,8 @@ cases() {
 		safe     NOTHING        3      2     3       1        -DCHANGES=2 -DFOUNDERS=1
 		safe     NOTHING        3      2     3       1        -DLOST=1 -DCHANGES=1
 		safe     NOTHING        3      2     2       2        -DLOST=1 -DUNSYNCED=1
+		safe     NOTHING        4      2     2       1        -DCHANGES=1 -DFOUNDERS=3 -DSWAPS=1
+		fork     BOTH_ROSTERS   4      3     4       1        -DCHANGES=1 -DFOUNDERS=3 -DSWAPS=1
 		fork     OLD_CHECK      3      2     2       1        -DLOST=1
 		fork     KEPT_ROSTER    3      2     3       1        -DCHANGES=2 -DFOUNDERS=1
 		fork     KEEPING_FIRST  3      2     3       1        -DCHANGES=1 -DFOUNDERS=2

@@ -6,6 +6,7 @@
  *          UNSYNCED (1: candidates and leaders send before their own disk has synced)
  *          STAGED (1: only one family of long schedules, see MAY_RESTART)
  *          CHANGES (of the roster), FOUNDERS (how many of the VOTERS the first roster has)
+ *          SWAPS (1: each change gives a learner the seat of a voter)
  *          LOST (1: any minority may be declared lost at any time, whether or not it is)
  *          CLEAN (1: a witness may vouch for a clean stop, as in clean.pml; the code has no such rule)
  * Rule:    WITHOUT names the part to leave out.
@@ -29,6 +30,7 @@
 #define ONCE           15 /* clean.pml: a witness vouches only once */
 #define SEEN_POLL      16 /* and not after a poll from that voter */
 #define SEEN_MARKER    17 /* nor after it has taken an entry from a leader */
+#define BOTH_ROSTERS   18 /* a quorum is also one of a later roster in the log; only SWAPS needs that */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -46,6 +48,10 @@
 
 #ifndef LOST
 #define LOST 0
+#endif
+
+#ifndef SWAPS
+#define SWAPS 0
 #endif
 
 #ifndef CLEAN
@@ -158,7 +164,7 @@ inline findMatch(l, f) {
 inline recount(l) {
 	for (j : 1 .. entries) {
 		if
-		:: HOLDS(voter[l].log, j) && entry[j].term == voter[l].term && QUORUM(entry[j].acks, voter[l].counts) ->
+		:: HOLDS(voter[l].log, j) && entry[j].term == voter[l].term && QUORUM_FOR(l, entry[j].acks) ->
 			entry[j].committed = true;
 			commit(j)
 		:: else
@@ -342,7 +348,7 @@ end:
 			sortVoters()
 		}
 	}
-	:: d_step { me.role == CANDIDATE && QUORUM(me.heard, me.counts) && entries < ENTRIES ->
+	:: d_step { me.role == CANDIDATE && QUORUM_FOR(self, me.heard) && entries < ENTRIES ->
 #if SOUND
 		for (j : 1 .. entries) { assert(entry[j].term != me.term) } /* one leader a term */
 #endif

@@ -7,6 +7,8 @@
 #define ROSTER(e)      entry[e].voters
 #define NEWER(a, b)    (entry[a].epoch > entry[b].epoch)
 #define QUORUM(set, r) (2 * SIZE((set) & ROSTER(r)) > SIZE(ROSTER(r)))
+#define QUORUM_FOR(v, set) (QUORUM(set, voter[v].counts) && \
+	(!SWAPS || WITHOUT == BOTH_ROSTERS || !NEWER(voter[v].log, voter[v].counts) || QUORUM(set, voter[v].log)))
 #define IS_ROSTER(e)   (entry[e].roster == (e))
 
 /* Neither has been removed, as far as the first knows. */

@@ -77,6 +77,29 @@ func TestLearnerCountsOnlyOnceCaughtUp(t *testing.T) {
 	late.mustAsk(Promote, late.Name)
 }
 
+func TestALearnerThatIsReadyReplacesAVoterInOneRoster(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		for i := range 3 {
+			c := newOffices(t, []int{1, 1, 1}, 2, 1)
+			old, successor := c.voters[i], c.join("successor")
+			successor.site = old.site
+			c.awaitRoster(3, 1)
+			c.darken(c.servers...)
+			c.watch = func() {
+				if len(c.roster.Voters) != 3 || c.roster.TwoOffices() {
+					t.Fatalf("the roster is %+v", c.roster)
+				}
+			}
+			if c.run(time.Second); dead {
+				old.crash()
+				c.run(2 * time.Second)
+			}
+			c.voters[(i+1)%3].mustAsk(Remove, old.Name)
+			c.awaitRoster(3, 0)
+		}
+	}
+}
+
 func TestHandOver(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		c := newCluster(t, size, 1)

@@ -126,11 +126,25 @@ func (r roll) promote(v Voter) decision {
 	}
 }
 
+// replacing returns the next roster without v. A learner that would be promoted right after gets its vote in the same one,
+// or three sites would be two offices in between. One of v's own site comes first.
+func (r roll) replacing(v Voter) Roster {
+	next := r.Removing(v)
+	ready := among(next.Learners, r.fit)
+	if !r.Votes(v) || len(ready) == 0 || len(next.Voters)%2 == 1 {
+		return next
+	}
+	near := slices.IndexFunc(ready, func(l Voter) bool { return r.siteOf(l) == r.siteOf(v) })
+	next = next.Promoting(ready[max(near, 0)])
+	next.Epoch = r.Epoch + 1
+	return next
+}
+
 func (r roll) remove(v Voter) decision {
-	switch next := r.Removing(v); {
+	switch next := r.replacing(v); {
 	case !r.Has(v):
 		return decision{}
-	case len(next.Voters) == 0:
+	case len(r.Voters) == 1 && r.Votes(v):
 		return decision{refusal: onlyVoter(v)}
 	case !r.keepsQuorum(next):
 		return decision{refusal: r.noMajority(next)}

@@ -35,7 +35,7 @@ type Voter struct {
 func (v Voter) ID() uint64 { return binary.BigEndian.Uint64(v.Key[:])>>1 + 1 }
 
 // A Roster says who is in the group. Each is an entry in the group's log, and differs from
-// the one before in a single member at most. Its slices are never changed.
+// the one before in a single member at most, or in a voter and the learner that replaces it. Its slices are never changed.
 type Roster struct {
 	_        struct{} `cbor:",toarray"`
 	Epoch    uint64   // counts the rosters; zero if none is known

@@ -53,8 +53,6 @@ type Report struct {
 	// In a fenced run, Fenced counts the disks that faults could go on to destroy, and Spared those that they had to leave.
 	Fenced int64 `json:"fenced,omitempty"`
 	Spared int64 `json:"spared,omitempty"`
-	// Forced counts the elections that were forced while a voter was being replaced.
-	Forced int64 `json:"forced,omitempty"`
 	// Stalls is nil for a cluster that somebody else hurts.
 	Stalls *Stalls `json:"stalls,omitempty"`
 	// Drills gives the seconds that each drill took.
@@ -182,7 +180,7 @@ func (t *trial) storm(ctx context.Context, load *load, vandal *vandal) (err erro
 			rollout.Go(func() { upgrades = vandal.rollOut(ctx, timer.Done(), t.Config) })
 		}
 		t.report.FaultKinds, err = vandal.run(ctx, timer.Done())
-		t.report.Fenced, t.report.Spared, t.report.Forced = vandal.fenced.Load(), vandal.spared.Load(), vandal.forced.Load()
+		t.report.Fenced, t.report.Spared = vandal.fenced.Load(), vandal.spared.Load()
 		if rollout.Wait(); err == nil {
 			maps.Copy(t.report.FaultKinds, upgrades)
 			err = vandal.failures()

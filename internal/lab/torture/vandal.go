@@ -36,7 +36,6 @@ type vandal struct {
 
 	fenceWait      time.Duration // zero unless the run is fenced
 	fenced, spared atomic.Int64  // disks whose fence committed, and the others
-	forced         atomic.Int64  // elections
 
 	running sync.WaitGroup
 
@@ -128,12 +127,6 @@ func (v *vandal) claim(names ...string) bool {
 		v.claimed[name] = true
 	}
 	return true
-}
-
-func (v *vandal) anyClaimed(names []string) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return slices.ContainsFunc(names, func(name string) bool { return v.claimed[name] })
 }
 
 func (v *vandal) release(names ...string) {
