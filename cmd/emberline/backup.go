@@ -100,10 +100,7 @@ func (c *reclaimCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(c.Data); err != nil {
-		return fmt.Errorf("there is no data folder to go on from: %w", err)
-	}
-	if err := node.Reclaim(c.Data, identity); err != nil {
+	if err := node.Reclaim(c.Data, c.Identity, identity); err != nil {
 		return err
 	}
 	fmt.Printf("At its next start this machine counts as a restored %s, and shuts out every other that has that key.\n", identity.Name)

@@ -167,6 +167,18 @@ func TestAVoterKeepsTheWritesThatOnlyItsDamagedHistoryHad(t *testing.T) {
 	}}.setUp(t)
 }
 
+func TestReclaimMakesNoFolderInThePlaceOfOneThatIsNotThere(t *testing.T) {
+	t.Parallel()
+	cfg, mountPoint := newHome(t, trust.Voter), t.TempDir()
+	if err := Reclaim(mountPoint, cfg.KeyDir, cfg.Identity); err == nil || len(must(os.ReadDir(mountPoint))) > 0 {
+		t.Errorf("in an empty folder: %v", err)
+	}
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, mountFile), withChecksum([]byte(mountPoint)), 0o600))
+	if err := Reclaim(mountPoint, cfg.KeyDir, cfg.Identity); err == nil || !strings.Contains(err.Error(), "not mounted") {
+		t.Errorf("without the disk: %v", err)
+	}
+}
+
 func TestAReplicaDoesNotStartWithoutTheDiskOfItsFolder(t *testing.T) {
 	t.Parallel()
 	cfg, mountPoint := newHome(t, trust.Laptop), t.TempDir()

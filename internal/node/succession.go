@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"emberline/internal/disk"
@@ -57,9 +59,16 @@ func (n *Node) AwaitedSites() (names []string) {
 }
 
 // Reclaim has a stopped voter count as restored, so that at its next start it takes its key back from any other machine.
-func Reclaim(dir string, id *trust.Identity) error {
+func Reclaim(dir, keyDir string, id *trust.Identity) error {
 	if id.Role != trust.Voter {
 		return fmt.Errorf("%s is a %s, and only a voter's machine can be replaced", id.Name, id.Role)
+	}
+	if err := (&Config{Dir: dir, KeyDir: keyDir}).checkMounted(); err != nil {
+		return err
+	}
+	// To open it would make a new folder, and leave the true one as it is.
+	if entries, err := os.ReadDir(dir); len(entries) == 0 {
+		return fmt.Errorf("there is no data folder to go on from in %s: %w", dir, cmp.Or(err, errors.New("it is empty")))
 	}
 	folder, err := openFolder(dir, id, keepAll)
 	if err != nil {
