@@ -182,6 +182,7 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 		a.removes("c")
 		a.awaitGroup("a b c")
 	})
+	a.refuses("has been removed already", "voters", "remove", "c")
 	a.makesPrimary("c")
 	l.through("losing another", b.switchOff) // so the new c counts
 
