@@ -98,3 +98,18 @@ func TestALaptopThatClaimsAnOfficesSitePutsNoServerThere(t *testing.T) {
 		t.Errorf("the servers are %v", servers)
 	}
 }
+
+func TestAForceMustNameTheOfficeOfAReplacedMachineThatHasLaterCommits(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "n1 voter north\n")
+	old := n.hosts[0]
+	backup := old.copied()
+	n.mustCommit(old, "lost:1")
+	n.run(3 * time.Second)
+	n.crash(old)
+	successor := n.rebuilt(backup, "b", fromBackup)
+	n.start(successor)
+	n.start(old)
+	n.runRestarting(20 * time.Second)
+	n.mustRefuseForce(successor, "--give-up north")
+}

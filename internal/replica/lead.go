@@ -181,6 +181,12 @@ func (h host) Sites() []commit.Site {
 		}
 		sites[l.Peer.Site] = s
 	}
+	for _, l := range h.links.aside { // nothing is fetched from a replaced machine, so its later commits must be given up
+		if s := sites[l.Peer.Site]; l.Peer.Greeted() && l.ToVoter() && h.members.succession.outranked(l.Key.ID, l.generation) {
+			s.Ahead = max(s.Ahead, l.Peer.Status().Commit)
+			sites[l.Peer.Site] = s
+		}
+	}
 	var list []commit.Site
 	live := h.liveSites(camps)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
