@@ -12,6 +12,16 @@ import (
 	"emberline/internal/trust"
 )
 
+func TestACopyFromBeforeTheFirstStartIsKnownForOne(t *testing.T) {
+	t.Parallel()
+	cfg, copied := newHome(t, trust.Voter), t.TempDir()
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
+	mustDo(t, os.CopyFS(copied, os.DirFS(cfg.KeyDir)))
+	if isCopy(filepath.Join(cfg.KeyDir, InstanceFile)) || !isCopy(filepath.Join(copied, InstanceFile)) {
+		t.Error("the copy can't be told from the original")
+	}
+}
+
 func TestAVoterWhoseHomeIsACopyCountsAsRestored(t *testing.T) {
 	t.Parallel()
 	replace := func(dir, copied string) error {
