@@ -121,7 +121,11 @@ func (c *inviteCmd) loneNames() (names []string, err error) {
 			}
 			defer file.Close()
 		}
-		err = exchange.ReadTrucks(file, add)
+		ignored, err := exchange.ReadTrucks(file, add)
+		if err != nil {
+			return nil, err
+		}
+		tellOfIgnored(c.From, "the names", ignored)
 	}
 	for _, pattern := range c.Names {
 		expanded, err := enrol.Expand(pattern)

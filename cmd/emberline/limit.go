@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/fold"
@@ -61,14 +58,8 @@ type limitPutCmd struct {
 	notedFlags
 }
 
-var wholeDays = regexp.MustCompile(`^(\d{1,3})d$`)
-
 func hoursIn(text string) (float64, error) {
-	if parts := wholeDays.FindStringSubmatch(text); parts != nil {
-		days, _ := strconv.Atoi(parts[1])
-		return 24 * float64(days), nil
-	}
-	length, err := time.ParseDuration(text)
+	length, err := phrase.Length(text)
 	if err != nil {
 		return 0, invalidIf(fmt.Errorf("%q: give a length with its unit, as in 8h, 7h30m or 6d", text))
 	}

@@ -49,19 +49,20 @@ func (c *revokeNameCmd) Run(ctx context.Context, h home) error {
 func (c *revokeNameCmd) namesInFile(ctx context.Context, d *desk, known *targets) (names []string, err error) {
 	defer c.From.Close()
 	usual := known.names()
-	_, err = exchange.ReadPeople(c.From, func(p exchange.Person) error {
-		names = append(names, p.Name)
-		if _, found := slices.BinarySearch(usual, p.Name); found || c.Force && trust.IsName(p.Name) {
+	ignored, err := exchange.ReadLeavers(c.From, func(name string) error {
+		names = append(names, name)
+		if _, found := slices.BinarySearch(usual, name); found || c.Force && trust.IsName(name) {
 			return nil
 		}
-		for _, err := range d.AllowStale(func() {}).Bookings(ctx, client.Filter{Owner: p.Name}, client.PageSize(1)) {
+		for _, err := range d.AllowStale(func() {}).Bookings(ctx, client.Filter{Owner: name}, client.PageSize(1)) {
 			return err
 		}
-		return fmt.Errorf("this replica knows no token or booking of %q; give the name in full, as `emberline token list` does, or --force if it is right", p.Name)
+		return fmt.Errorf("this replica knows no token or booking of %q; give the name in full, as `emberline token list` does, or --force if it is right", name)
 	})
 	if err != nil {
 		return nil, invalidIf(fmt.Errorf("nothing was revoked from %s:\n%w", c.From.Name(), err))
 	}
+	tellOfIgnored(c.From.Name(), "the names", ignored)
 	return names, nil
 }
 

@@ -29,27 +29,9 @@ type tokenIssueCmd struct {
 	From     *os.File `env:"-" unshared:"" xor:"many" placeholder:"FILE" predictor:"file" help:"In place of a name: a CSV file with the column name, and perhaps rights and expires. It prints those with a token for each, or none if any row is bad."`
 	Out      string   `env:"-" unshared:"" placeholder:"FILE" predictor:"file" help:"With --from: write the tokens to this new file, which only you can read."`
 	Rights   string   `default:"crew" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin; or for a program read, track (also move units) or backup. All but crew can be issued only where the cluster's authority is kept."`
-	Expires  string   `placeholder:"WHEN" help:"How long it lasts, as in 720h, or the day on which it no longer works, as in 2027-11-01. Default: for ever."`
+	Expires  string   `placeholder:"WHEN" help:"How long it lasts, as in 30d or 12h, or the day on which it no longer works, as in 2027-11-01. Default: for ever."`
 	CodeAt   string   `xor:"many" placeholder:"URL" help:"Print a short code and a QR code in place of the token. They sign one phone in at the replica with this address, within five minutes."`
 	Identity string   `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`
-}
-
-// expiryOf reads how long a token lasts. Zero is for ever.
-func expiryOf(text string) (time.Time, error) {
-	lasts, err := time.ParseDuration(cmp.Or(text, "0"))
-	expires := time.Now().Add(lasts)
-	if err == nil && lasts == 0 || strings.EqualFold(text, "never") {
-		return time.Time{}, nil
-	}
-	for _, layout := range []string{time.DateOnly, "2006-01-02 15:04", time.DateTime, time.RFC3339} {
-		if err != nil {
-			expires, err = time.ParseInLocation(layout, text, time.Local)
-		}
-	}
-	if err != nil || lasts < 0 || lasts == 0 && expires.Before(time.Now()) {
-		return expires, fmt.Errorf("expires: %q is no time to come; give a length such as 720h, or a day such as %s", text, time.Now().AddDate(0, 6, 0).Format(time.DateOnly))
-	}
-	return expires, nil
 }
 
 // issue takes from the flags what a person's row leaves out.
@@ -58,7 +40,11 @@ func (c *tokenIssueCmd) issue(authority *trust.Authority, p exchange.Person) (st
 	if err != nil {
 		return "", err
 	}
-	expires, err := expiryOf(cmp.Or(p.Expires, c.Expires))
+	zone := time.Local
+	if p.Expires = cmp.Or(p.Expires, c.Expires); zoneFault != nil {
+		zone = nil
+	}
+	expires, err := p.Expiry(time.Now(), zone)
 	if err != nil {
 		return "", err
 	}
@@ -85,9 +71,7 @@ func (c *tokenIssueCmd) issueAll(authority *trust.Authority) error {
 	if err != nil {
 		return invalidIf(fmt.Errorf("no token was issued from %s:\n%w", c.From.Name(), err))
 	}
-	if len(ignored) > 0 { // one may be meant for the rights or the expiry
-		fmt.Fprintf(os.Stderr, "emberline: warning: only name, rights and expires are read; ignored in %s: %s\n", c.From.Name(), strings.Join(ignored, ", "))
-	}
+	tellOfIgnored(c.From.Name(), "name, rights and expires", ignored)
 	err = saveFile(c.Out, func(w io.Writer) error {
 		if err := trust.NoteIssued(c.Identity, tokens...); err != nil {
 			return err
@@ -100,17 +84,30 @@ func (c *tokenIssueCmd) issueAll(authority *trust.Authority) error {
 	return err
 }
 
-// tally counts tokens by their rights, and those that never expire.
+// tellOfIgnored says what a table's reader has passed over.
+func tellOfIgnored(file, read string, ignored []string) {
+	if len(ignored) > 0 {
+		fmt.Fprintf(os.Stderr, "emberline: warning: only %s are read; ignored in %s: %s\n", read, file, strings.Join(ignored, ", "))
+	}
+}
+
+// tally counts tokens by their rights, and says when they expire.
 func tally(people []exchange.Person) string {
 	byRights, lasting := map[string]int{}, 0
+	var expiries []string
 	for _, p := range people {
 		if byRights[p.Rights]++; p.Expires == "" {
 			lasting++
+		} else {
+			expiries = append(expiries, p.Expires)
 		}
 	}
 	var counts []string
 	for _, rights := range slices.Sorted(maps.Keys(byRights)) {
 		counts = append(counts, fmt.Sprint(byRights[rights], " ", rights))
+	}
+	if len(expiries) > 0 {
+		counts = append(counts, "the first expires at "+slices.Min(expiries))
 	}
 	if lasting > 0 {
 		counts = append(counts, fmt.Sprint("and ", lasting, " of them never expire"))

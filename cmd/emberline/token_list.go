@@ -42,7 +42,10 @@ const (
 	tokenGood    = "good"
 	tokenExpired = "expired"
 	tokenRevoked = "revoked"
+	tokenUnknown = "unknown" // its name has been revoked, and nothing says whether it was issued before that
 )
+
+func (t knownToken) mayWork() bool { return t.Standing == tokenGood || t.Standing == tokenUnknown }
 
 func (c *tokenListCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
@@ -55,7 +58,7 @@ func (c *tokenListCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		tokens := slices.DeleteFunc(known.listTokens(revoked), func(t knownToken) bool {
-			return c.Holder != "" && !resembles(t.Name, c.Holder) || c.Good && t.Standing != tokenGood
+			return c.Holder != "" && !resembles(t.Name, c.Holder) || c.Good && !t.mayWork()
 		})
 		defer known.tellOfUnseen()
 		return c.print(d, tokens, tokenRows(tokens)...)
@@ -114,6 +117,13 @@ func (t *targets) noteIssued(keyDir string) {
 	}
 }
 
+// tokensIssuedAt is for a command that needs no other targets.
+func tokensIssuedAt(keyDir string) *targets {
+	t := &targets{authors: map[client.Author]bool{}, tokens: map[string]knownToken{}}
+	t.noteIssued(keyDir)
+	return t
+}
+
 func (t *targets) keyOf(machine string) string {
 	if i := slices.IndexFunc(t.keys, func(k client.Key) bool { return k.Name == machine && !k.Revoked }); i >= 0 {
 		return t.keys[i].Key
@@ -133,12 +143,7 @@ func (t *targets) listTokens(revoked revocations) []knownToken {
 	})
 	for i := range tokens {
 		token := &tokens[i]
-		token.Issuer, token.Standing = cmp.Or(token.Issuer, machines[token.issuerKey], token.issuerKey), tokenGood
-		if revoked.bar(token) {
-			token.Standing = tokenRevoked
-		} else if !token.Expires.IsZero() && token.Expires.Before(time.Now()) {
-			token.Standing = tokenExpired
-		}
+		token.Issuer, token.Standing = cmp.Or(token.Issuer, machines[token.issuerKey], token.issuerKey), revoked.standing(token)
 	}
 	return tokens
 }
@@ -153,20 +158,31 @@ func revokedAt(ctx context.Context, d *desk) (revocations, error) {
 	list, err := d.AllowStale(func() {}).Revocations(ctx)
 	all := revocations{map[string]bool{}, map[string]bool{}, map[string]time.Time{}}
 	for _, entry := range list {
-		switch r := entry.Revoke; {
-		case r.Token != "":
+		r := entry.Revoke // which may name several things at once
+		if r.Token != "" {
 			all.tokens[r.Token] = true
-		case r.Issued:
+		}
+		if r.Issued {
 			all.issuers[r.Replica] = true
-		case r.IssuedBefore.After(all.names[r.Name]):
+		}
+		if r.IssuedBefore.After(all.names[r.Name]) {
 			all.names[r.Name] = r.IssuedBefore
 		}
 	}
 	return all, err
 }
 
-func (r revocations) bar(t *knownToken) bool {
-	return r.tokens[t.ID] || r.issuers[t.issuerKey] || t.Issued.Before(r.names[t.Name])
+func (r revocations) standing(t *knownToken) string {
+	older := t.Issued.Before(r.names[t.Name])
+	switch {
+	case r.tokens[t.ID] || r.issuers[t.issuerKey] || older && !t.Issued.IsZero():
+		return tokenRevoked
+	case !t.Expires.IsZero() && t.Expires.Before(time.Now()):
+		return tokenExpired
+	case older:
+		return tokenUnknown
+	}
+	return tokenGood
 }
 
 // tellOfLeft names what a revocation has left good of some people's tokens, under their names at any site.
@@ -181,7 +197,7 @@ func (t *targets) tellOfLeft(ctx context.Context, d *desk, names ...string) {
 		people[personOf(name)] = true
 	}
 	for _, token := range t.listTokens(revoked) {
-		if named[token.Name] = true; people[personOf(token.Name)] && token.Standing == tokenGood {
+		if named[token.Name] = true; people[personOf(token.Name)] && token.mayWork() {
 			fmt.Fprintf(os.Stderr, "Still good: token %s of %s, issued by %s. If that is the same person: emberline revoke name %[2]s\n", token.ID, token.Name, token.Issuer)
 		}
 	}

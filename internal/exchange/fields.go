@@ -41,9 +41,10 @@ var synonyms = map[field][]string{
 	fieldOwner:    {"for"},
 	fieldRequest:  {"requestno", "requestnumber"},
 
-	fieldName:    {"user", "username", "login"},
-	fieldTruck:   {"name", "id", "unit", "unitid", "resourceid", "vehicle", "replica", "trucks", "names", "units", "vehicles"},
-	fieldExpires: {"expiry", "expiration", "expirydate", "expirationdate", "validuntil"},
+	fieldName: {"user", "username", "login", "names", "users"},
+	fieldTruck: {"name", "id", "unit", "unitid", "resourceid", "vehicle", "replica", "trucks", "names", "units", "vehicles",
+		"truckid", "truckname", "truckno", "trucknumber", "unitname", "vehicleid", "callsign"},
+	fieldExpires: {"expiry", "expiration", "expirydate", "expirationdate", "validuntil", "expireson", "expiresat"},
 }
 
 var remark = regexp.MustCompile(`\(.*\)|\[.*\]`)

@@ -58,7 +58,7 @@ func records(data []byte, separator rune) iter.Seq[record] {
 // A header is the row that names a table's columns.
 type header struct {
 	layout
-	line      int
+	line      int // 0 in an empty file, and -1 if the file leaves its header out
 	separator rune
 	err       error
 }
@@ -123,12 +123,12 @@ func (f *findings) readTable(data []byte, h header, rows rowReader) {
 			f.refuse(r.line, fmt.Errorf(`a quote opens here and doesn't close, so %s on line %d would be lost in one cell; remove the quote, or put its cell in quotes and write "" for it`, what, line))
 		case r.line < h.line:
 			if what := rows.holds(h, r.cells); what != "" { // as after sorting a sheet with its header
-				f.refuse(r.line, fmt.Errorf("%s stands above the header, which is on line %d", what, h.line))
+				f.refuse(r.line, fmt.Errorf("%s stands above the header, which is on line %d; move the header to the top, and delete any title", what, h.line))
 			}
 			f.ignore(fmt.Sprintf("line %d, above the header", r.line))
 		case r.err != nil:
 			f.refuse(r.line, r.err)
-		case !slices.Equal(r.cells, h.headings) && f.fits(h, r):
+		case (h.line < 0 || !slices.Equal(r.cells, h.headings)) && f.fits(h, r):
 			if err := rows.readRow(h, r); err != nil {
 				f.refuse(r.line, err)
 			}

@@ -51,6 +51,8 @@ func IssuedAt(dir string) (bearers []Caller, err error) {
 			var expires int64
 			if n, _ := fmt.Sscanf(line, registerFormat, &id, &c.Name, &rights, &c.Issued, &expires); n < 2 {
 				continue
+			} else if n < 5 { // a full disk may have cut the time short
+				c.Issued = 0
 			}
 			c.Token.ID, _ = schema.ParseKeyID(id)
 			if c.Rights, _ = ParseRights(rights); expires != 0 {
