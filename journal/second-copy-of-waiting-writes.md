@@ -43,5 +43,12 @@ The machine was busy with other work, at a load of 35 to 60 on 32 cores, so smal
 |-|-|-|
 | A flush of one write, in three rounds | 0.62, 1.32, 0.95 ms | 0.83, 0.98, 0.88 ms |
 | Opening a folder with 200,000 records of one write | 0.7 s | 1.7 s |
+| A return of 40,000 writes (`settle --size smoke --link lan --missed 0`), in three rounds | 6.0, 4.4, 2.3 s | 5.9, 3.1, 2.3 s |
+| The slowest 1% of acknowledgements at the returning camp | 333, 84, 72 ms | 320, 85, 44 ms |
+| The primary's processor time in that return | 5.6, 5.1, 3.2 s | 5.1, 4.5, 3.1 s |
+| The other two voters' | 4.5, 4.1, 3.3 s | 5.9, 2.7, 4.6 s |
+| The returning server's | 3.3, 2.4, 1.7 s | 4.6, 2.1, 2.1 s |
+
+The start is slower because it reads the copy twice and the store once more. A return at full size was not timed.
 
 A single booking takes 250 more bytes of disk while it waits. A salvage needs three times the size of the writes free, in place of twice.
