@@ -3,6 +3,7 @@
 //  1. Replay takes about an eighth of a core, or half while a reader waits for it.
 //  2. A return is waited out, since a new view would be out of date at once. That wait ends soon if the return stalls.
 //  3. A replica that follows its hub's rebases waits twice as long, so that the hub comes first.
+//  4. Whatever the reasons to wait, a rebase begins within ageMax of the view's falling behind.
 package rebase
 
 import (
@@ -25,8 +26,12 @@ type Schedule struct {
 const (
 	rebaseRest   = 7 // so replay takes an eighth of a core
 	rebaseGapMin = 250 * time.Millisecond
-	// A return is waited out for so many times the cost of a rebase, but at most for this long.
-	returnRest, returnMax = 256, time.Minute
+	// ageMax bounds every wait. A hub's bound is shorter by hubLead, so that it comes first here too.
+	ageMax, hubLead = time.Minute, 5 * time.Second
+	// A return is waited out for so many times the cost of a rebase.
+	returnRest = 256
+	// It is far less for a tail that crews keep adding to. That grows while it waits, and so would the wait, faster than the clock.
+	bookedOnRest, bookedOnMin = 16, 2 * time.Second
 	// A backlog counts as committing while it loses each eighth within so many times its cost, but at most this time.
 	shrinkRest, shrinkMax = 32, 3 * time.Second
 	// A backlog is ending while it loses each eighth within endingGap.
@@ -92,6 +97,8 @@ func (p *Schedule) Due(now time.Duration, s Staleness) bool {
 		rested = math.MaxInt64
 	}
 	switch {
+	case stale >= ageMax, !s.Led && stale >= ageMax-hubLead:
+		return true
 	case p.wanted || !s.Ready && !s.CatchingUp:
 		return rested >= cost
 	case s.OwnOnly:
@@ -111,7 +118,11 @@ func (p *Schedule) Due(now time.Duration, s Staleness) bool {
 		cost = max(cost, min(max(s.Each*time.Duration(s.Tentative), p.took), slowedCostMax))
 	}
 	whole := s.Each * time.Duration(waiting)
-	behind := s.CatchingUp && s.Settled < s.Tentative && stale < min(returnRest*whole, returnMax)
+	rest := returnRest * whole
+	if !backlog {
+		rest = min(rest, max(bookedOnRest*whole, bookedOnMin))
+	}
+	behind := s.CatchingUp && s.Settled < s.Tentative && stale < rest
 	committing := p.shrankAt != 0 && steady < max(min(shrinkRest*whole, shrinkMax), rebaseRest*cost)
 	if behind || backlog && committing {
 		return false

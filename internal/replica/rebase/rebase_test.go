@@ -1,6 +1,7 @@
 package rebase
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -78,6 +79,58 @@ func TestABacklogIsRebasedLessOftenOnACrowdedMachine(t *testing.T) {
 		p, s := Schedule{took: c.took}, Staleness{Each: each, Slowed: c.slowed, Tentative: backlog, Ready: true}
 		if p.Due(c.rest-1, s) || !p.Due(c.rest, s) {
 			t.Errorf("%+v: it rests for another time", c)
+		}
+	}
+}
+
+// firstDue returns how old a view gets while it falls short as the function says.
+func firstDue(p Schedule, at func(now time.Duration) Staleness) (now time.Duration) {
+	for ; now < time.Hour; now += 100 * time.Millisecond {
+		s := at(now)
+		if p.Watch(now, s.Tentative, s.Tentative); p.Due(now, s) {
+			break
+		}
+	}
+	return now
+}
+
+func TestNoReasonToWaitKeepsAViewForOverAMinute(t *testing.T) {
+	const each, backlog = 5 * time.Microsecond, 200_000
+	for name, at := range map[string]func(time.Duration) Staleness{
+		"the log is far behind": func(time.Duration) Staleness {
+			return Staleness{Each: each, Tentative: backlog, CatchingUp: true, Ready: true}
+		},
+		"a backlog commits on a crowded machine": func(now time.Duration) Staleness {
+			left := int(backlog * math.Pow(0.99, now.Seconds()))
+			return Staleness{Each: each, Slowed: 14 * each, Tentative: left, Settled: backlog - left, Ready: true}
+		},
+		"a replay is costly": func(time.Duration) Staleness {
+			return Staleness{Each: 20 * each, Tentative: backlog, Ready: true}
+		},
+		"a voter's replay is costly": func(time.Duration) Staleness {
+			return Staleness{Each: 20 * each, Tentative: backlog, Ready: true, OwnOnly: true}
+		},
+	} {
+		hub := firstDue(Schedule{builtAt: 1}, at)
+		led := firstDue(Schedule{builtAt: 1}, func(now time.Duration) Staleness {
+			s := at(now)
+			s.Led = true
+			return s
+		})
+		if hub >= led || led > time.Minute {
+			t.Errorf("%s: a hub waits for %v, and a replica that follows it for %v", name, hub, led)
+		}
+	}
+}
+
+func TestWritesThatComeWhileAViewWaitsDoNotKeepItWaiting(t *testing.T) {
+	for _, had := range []int{0, 3000, 60_000} {
+		age := firstDue(Schedule{builtAt: 1}, func(now time.Duration) Staleness {
+			arrived := int(now / time.Millisecond)
+			return Staleness{Each: 5 * time.Microsecond, Tentative: had + arrived, Arrived: arrived, CatchingUp: true, Ready: true}
+		})
+		if age > 10*time.Second {
+			t.Errorf("with %d writes, and 1,000 more each second, the view stands for %v", had, age)
 		}
 	}
 }
