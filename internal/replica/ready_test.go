@@ -76,6 +76,33 @@ func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 	}
 }
 
+func TestARestartedLaptopServesWhatItsServerServes(t *testing.T) {
+	next := someLog.blocks[1].Last()
+	for name, c := range map[string]struct {
+		peer               wire.Member
+		serves, old, ready bool
+	}{
+		"its server serves":    {peer: server, serves: true, ready: true},
+		"its server waits too": {peer: server},
+		"its folder is old":    {peer: server, serves: true, old: true},
+		"its peer is far away": {peer: office, serves: true},
+	} {
+		g := install(t, self)
+		if c.old {
+			g.cfg.Mark.Commit = next
+		}
+		g.switchOn().commit(someLog.blocks[0])
+		g.hear(c.peer, wire.Status{Commit: next, Horizon: endless, Hops: 2, Primary: office.Name, Ready: c.serves})
+		if g.pass(time.Second, nil); g.start.ready {
+			t.Errorf("%s: it serves less than its peer has", name)
+		}
+		g.commit(someLog.blocks[1])
+		if g.pass(time.Second, nil); g.start.ready != c.ready {
+			t.Errorf("%s: with all that its peer has, ready is %v", name, g.start.ready)
+		}
+	}
+}
+
 func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
 	g := newServerAt(t, someLog.blocks[0])
 	g.opened(wire.Hello{Self: server, Commit: endless})
