@@ -17,8 +17,9 @@ import (
 type admission struct {
 	*env
 	*admit.Scheduler[sender]
-	db    *database
-	sated func() bool
+	db      *database
+	sated   func() bool
+	horizon func() bayou.CSN
 
 	head   bayou.CSN // at the last review
 	unsent int       // writes that a camp has taken since it last had none left to send to its parent
@@ -56,12 +57,12 @@ const (
 	writesPerShare, sharesMax = 24 << 10, 8
 )
 
-func newAdmission(e *env, db *database, sated func() bool) *admission {
+func newAdmission(e *env, db *database, sated func() bool, horizon func() bayou.CSN) *admission {
 	limits := relayLimits
 	if e.isVoter() {
 		limits = voterLimits
 	}
-	return &admission{env: e, Scheduler: admit.New[sender](limits, db.log, e.Now), db: db, sated: sated, pressed: map[string]bayou.Name{}}
+	return &admission{env: e, Scheduler: admit.New[sender](limits, db.log, e.Now), db: db, sated: sated, horizon: horizon, pressed: map[string]bayou.Name{}}
 }
 
 // sizeOf counts long writes as several, so that every full message is about as large.
@@ -253,11 +254,13 @@ func (sv *Service) Queue(author string, writes int, call func()) *Pass {
 }
 
 func (a *admission) queue(from sender, writes int, call func()) *Pass {
-	t, came := &Pass{of: a, from: from}, a.Now()
+	t, came, horizon := &Pass{of: a, from: from}, a.Now(), a.horizon()
 	weight := func() int {
 		switch now, view := a.Now(), a.db.view; {
 		case t.end, now-a.db.committedAt >= admit.Patience && (now-came >= admit.Patience || a.Stalled()):
 			return admit.AtOnce // a replica always takes writes
+		case now-came >= admit.Patience && a.Stalled() && a.db.head() < horizon:
+			return admit.AtOnce // it is catching up, so the writes under way may have committed long ago
 		case view.OwnOnly() && view.Rebasing():
 			return admit.NotNow // or that might never end, and the voter would keep every write that has committed since
 		}

@@ -283,6 +283,27 @@ func TestAVoterThatCannotCommitTakesBatchesAllTheSame(t *testing.T) {
 	}
 }
 
+func TestAVoterThatIsCatchingUpTakesBatches(t *testing.T) {
+	for _, missed := range []bayou.CSN{0, 5000} {
+		g := newVoterAmong(t, "second", "third")
+		g.run()
+		peer := wire.Member{Name: "second", Site: "afar", Role: wire.Voter}
+		l := g.hear(peer, wire.Status{Hops: 1, Primary: "third", Ready: true})
+		g.beside = func() {
+			g.db.committedAt = g.now // others' commits keep coming
+			g.say(l, wire.Status{Commit: missed, Hops: 1, Primary: "third", Ready: true})
+		}
+		g.pass(planEvery, nil)
+		first, next := batchOf("ops", 2000), batchOf("more", 2000)
+		g.accepts(first, 0)
+		g.pass(10*time.Second, nil)
+		g.accepts(next, 0)
+		if g.pass(admit.Patience+planEvery, nil); g.accepts(next, admit.Patience) != (missed > 0) {
+			t.Errorf("with %d commits to fetch, and none yet of the first batch, the next is accepted: %v", missed, next.Accepted())
+		}
+	}
+}
+
 func TestASlowPrimaryIsSentNoMore(t *testing.T) {
 	g := stalledPrimary(t)
 	camps := campsAt(g, 2)
