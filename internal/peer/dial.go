@@ -187,6 +187,13 @@ func (t *Transport) beginHandshake(addr string, dialed time.Time) bool {
 	return true
 }
 
+// ShakesHands reports whether a peer has answered a dial, and the handshake with it is still under way.
+func (t *Transport) ShakesHands() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.shaking) > 0
+}
+
 // isCrowded reports whether the peer has just hung up on a handshake, as it does when it has too many.
 func (t *Transport) isCrowded(addr string, now time.Time) bool {
 	t.mu.Lock()

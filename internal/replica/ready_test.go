@@ -18,11 +18,25 @@ func TestTimeSpentLoadingIsNoSearchForPeers(t *testing.T) {
 	g.must(g.boot())
 	g.now += time.Minute
 	g.load()
-	if g.pass(aloneAfterLaptop/4, nil); g.start.ready {
+	if g.pass(aloneAfter*3/4, nil); g.start.ready {
 		t.Error("it serves what may be an old disk, before any peer could answer")
 	}
-	if g.pass(aloneAfterLaptop, nil); !g.start.ready {
+	if g.pass(aloneAfter/2, nil); !g.start.ready {
 		t.Error("it is alone, and serves nothing")
+	}
+}
+
+func TestStartWaitsForAHandshakeButNotForEver(t *testing.T) {
+	for _, handshake := range []time.Duration{6 * time.Second, time.Hour} {
+		g := install(t, self)
+		g.cfg.ShakesHands = func() bool { return g.now < handshake }
+		g.switchOn().commit(someLog.blocks[0])
+		if g.pass(6*time.Second+planEvery, nil); g.start.ready {
+			t.Errorf("it serves what it had, while a handshake of %v has yet to become a link", handshake)
+		}
+		if g.pass(min(handshake, hearOutMax)-4*time.Second, nil); !g.start.ready {
+			t.Errorf("it still serves nothing, though a handshake of %v has come to nothing", handshake)
+		}
 	}
 }
 
@@ -122,7 +136,7 @@ func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
 	if g.pass(time.Second, nil); g.start.ready {
 		t.Fatal("it serves reads before a satellite handshake could have ended")
 	}
-	if g.pass(aloneAfterServer, nil); !g.start.ready {
+	if g.pass(aloneAfter, nil); !g.start.ready {
 		t.Error("it can reach nobody else, and serves nothing")
 	}
 }

@@ -134,7 +134,7 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 	if r.members.roster.Has(r.members.asVoter()) {
 		others--
 	}
-	if better || (others == 0 || heard < others) && r.awake < aloneAfterServer {
+	if better || (others == 0 || heard < others) && r.awake < aloneAfter {
 		return short
 	}
 	return nil

@@ -32,7 +32,7 @@ func TestEmptyFolderServesNothingShortOfWhatItWasToldOf(t *testing.T) {
 	for _, from := range []wire.Member{office, server, neighbour} {
 		g := halfRefilled(t, from)
 		g.commit(someLog.span(1, 1))
-		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready || g.Tail.Note(notes.Refill) != nil {
+		if g.pass(aloneAfter+planEvery, nil); !g.start.ready || g.Tail.Note(notes.Refill) != nil {
 			t.Errorf("it has all that %s had, and still waits", from.Name)
 		}
 	}
@@ -47,7 +47,7 @@ func TestRefillEndsWithoutCommitsThatWereGivenUp(t *testing.T) {
 	} {
 		g := halfRefilled(t, office)
 		giveUp(g)
-		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready {
+		if g.pass(aloneAfter+planEvery, nil); !g.start.ready {
 			t.Errorf("%s, and it still waits", name)
 		}
 	}
@@ -65,7 +65,7 @@ func TestEmptyVoterRefillsFromOneThatHasTheBodies(t *testing.T) {
 		t.Errorf("its source is %s", nameOf(g.router.Source()))
 	}
 	g.drop(whole)
-	if g.pass(aloneAfterServer, nil); g.router.Source() == nil {
+	if g.pass(aloneAfter, nil); g.router.Source() == nil {
 		t.Error("it does without commits rather than without their bodies")
 	}
 }
@@ -73,7 +73,7 @@ func TestEmptyVoterRefillsFromOneThatHasTheBodies(t *testing.T) {
 func TestRestoredFolderServesNothingBeforeItHasCaughtUp(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
-	g.pass(2*aloneAfterLaptop, nil)
+	g.pass(aloneAfter+planEvery, nil)
 	g.cfg.Mark = g.db.mark.Mark() // a copy that is as old as the backup
 	g.reclaim()
 	for range 2 {
@@ -90,7 +90,7 @@ func TestRestoredFolderServesNothingBeforeItHasCaughtUp(t *testing.T) {
 func TestBackupAtAMachineThatHasNeverRunIsNotServed(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
-	g.pass(2*aloneAfterLaptop, nil)
+	g.pass(aloneAfter+planEvery, nil)
 	g.reclaim()
 	g.cfg.Mark = highwater.Mark{}
 	if g.switchOn().pass(time.Minute, nil); g.start.ready {
@@ -113,7 +113,7 @@ func TestEmptyReplicaThatIsLowOnDiskServesNothing(t *testing.T) {
 func TestAVotersFileEndsTheSearchForALostWrite(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
-	g.pass(2*aloneAfterLaptop, nil)
+	g.pass(aloneAfter+planEvery, nil)
 	g.cfg.Mark = g.db.mark.Mark()
 	g.cfg.Mark.Write = bayou.Name{Stream: 0xabcdef, Seq: 1}
 	if g.switchOn().pass(time.Minute, nil); g.start.ready {

@@ -78,7 +78,7 @@ func TestWritesBehindASavedWriteThatNoPeerTakesAreSent(t *testing.T) {
 	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelVia(self.Name)})
 	g.work()
 	g.restart()
-	g.pass(2*aloneAfterServer, nil)
+	g.pass(2*aloneAfter, nil)
 	if ids := g.offeredOn(g.greeted(server)); fmt.Sprint(ids) != "[e41:2]" {
 		t.Errorf("it sends %v", ids)
 	}

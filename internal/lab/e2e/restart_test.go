@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // In these tests a replica restarts in a cut-off camp, with only its own disk to go on.
@@ -85,4 +87,25 @@ func TestEmptyLaptopTakesWritesBeforeItServesReads(t *testing.T) {
 	l.expect(l.result(crew, "e41:1"), "tentative booked T-22/2")
 	l.must(l.Heal("camp-1"))
 	l.expectCommittedOnce(append(missed, bookTender("e41:1"))...)
+}
+
+// A paused voter's machine still answers a dial, so the handshake takes as long as on a slow link that loses packets.
+func TestATruckDoesNotServeItsOldStateWhileItShakesHands(t *testing.T) {
+	long.Only(t)
+	l := up(t, cluster.Spec{Voters: 1, Trucks: 1})
+	l.awaitSaved("truck-1")
+	l.must(l.Kill("truck-1"))
+	desk := l.at("voter-1")
+	l.submit(desk, bookTender("desk:1"))
+	l.expect(l.final(desk, "desk:1"), "committed booked T-14/0")
+
+	l.must(l.Pause("voter-1"))
+	l.start("truck-1")
+	resumed := make(chan error, 1)
+	time.AfterFunc(5*time.Second, func() { resumed <- l.Resume("voter-1") })
+	l.awaitStatus("truck-1", "ready", func(s client.Status) bool { return s.Ready })
+	first := l.status("truck-1").Commit
+	if l.must(<-resumed); first != l.status("voter-1").Commit {
+		t.Errorf("its reads began at commit %d, before it had heard the voter out", first)
+	}
 }

@@ -85,6 +85,15 @@ func (p *process) connect(to *machine, target topology.Target, waited time.Durat
 	}
 }
 
+func (p *process) shakesHands() bool {
+	for _, until := range p.shaking {
+		if p.world.now < until {
+			return true
+		}
+	}
+	return false
+}
+
 // shakeHands is TLS's handshake, which the dialer finishes half a round trip before the
 // answerer does.
 func (p *process) shakeHands(answerer *process, target topology.Target) {

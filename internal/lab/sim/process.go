@@ -65,7 +65,7 @@ func startProcess(m *machine) {
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.Mark, Counter: m.counter, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag, AlwaysApplyLater: w.ReceiptLag != 1, AlwaysScratch: w.ReceiptLag != 1, AlwaysRefer: w.ReceiptLag == 4,
 		Spilling: spill.Policy{File: &spillFile{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, DraftLanes: bayou.Lanes{Count: 1, Check: true}, StepCost: m.stepCost(), UnaskedRate: m.unaskedRate(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },
-		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
+		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label), ShakesHands: p.shakesHands,
 	}))
 	m.process = p
 	m.disk.history.sync() // it may have adopted a base
