@@ -74,9 +74,11 @@ type Link struct {
 	holds  holds.Link
 	share  topology.Share
 
-	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
-	delivered    bool      // it has brought new commits
-	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
+	receiptsFrom uint64        // the number of the first filed receipts that have not been passed on
+	delivered    bool          // it has brought new commits
+	horizon      bayou.CSN     // the commits that a replica which has just started waits for; see startup
+	lacked       uint64        // the tentative writes that it waits for
+	lackedAt     time.Duration // when that number last changed, on the awake clock
 
 	blockedSeen time.Duration // see proposalForm
 

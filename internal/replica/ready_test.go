@@ -117,6 +117,70 @@ func TestARestartedLaptopServesWhatItsServerServes(t *testing.T) {
 	}
 }
 
+// backlogAt links a peer of a dark camp that has so many waiting writes, and has sent none yet.
+func (g *rig) backlogAt(m wire.Member, writes int) *sendingCamp {
+	c, hello := &sendingCamp{g: g, last: bayou.Name{Stream: bayou.Stream(keyOf(m.Name)[0]) + 1}, body: cancelBody}, g.helloAt(m, g.db.head())
+	hello.Tips = []bayou.Name{{Stream: c.last.Stream, Seq: uint64(writes)}}
+	c.link = g.opened(hello, wire.Status{Commit: g.db.head(), Hops: topology.NoRoute, Ready: true}, wire.Have{})
+	return c
+}
+
+func TestStartWaitsForABacklogWhileItComes(t *testing.T) {
+	const parts = 30
+	for name, c := range map[string]struct {
+		from            wire.Member
+		beside          bool // a server that serves
+		sent, readyFrom int
+	}{
+		"from its server":               {from: server, sent: parts, readyFrom: parts},
+		"from a laptop":                 {from: neighbour, sent: parts, readyFrom: parts},
+		"from a server that stops":      {from: server, sent: 15, readyFrom: 25},
+		"from a laptop beside a server": {from: thief, beside: true, sent: parts, readyFrom: 10},
+	} {
+		g := newLaptop(t)
+		g.commit(someLog.blocks[0])
+		g.db.committedAt = -time.Hour
+		if c.beside {
+			g.backlogAt(server, 0)
+		}
+		peer, second := g.backlogAt(c.from, 10*parts), 0
+		for ; !g.start.ready && second < 2*parts; second++ {
+			if g.pass(time.Second, nil); second < c.sent {
+				peer.offer(10)
+			}
+		}
+		if second < c.readyFrom || second > c.readyFrom+1 {
+			t.Errorf("%s: it serves reads after %d s, want %d", name, second, c.readyFrom)
+		}
+	}
+}
+
+func TestReadsBeginOnAViewThatHasTheBacklog(t *testing.T) {
+	const writes = 2000
+	for name, ownIsLater := range map[string]bool{"in order": false, "far behind the laptop's own writes": true} {
+		g := newLaptop(t)
+		g.commit(someLog.blocks[0])
+		g.db.view.SetStepCost(100 * time.Microsecond)
+		peer := g.backlogAt(server, writes)
+		if ownIsLater {
+			for i := range writes {
+				g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
+			}
+		}
+		peer.offer(10)
+		g.call(func() { g.db.view.Look() })
+		g.pass(2*aloneAfter, nil)
+		g.held[Replaying] = true
+		peer.offer(writes - 10)
+		for i := 0; !g.start.ready && i < 1000; i++ {
+			g.pass(planEvery, func() { g.doOne(Replaying) })
+		}
+		if !g.start.ready || !g.db.view.Has(peer.last) {
+			t.Errorf("%s: ready is %v, with %d writes in the view", name, g.start.ready, g.db.view.Len())
+		}
+	}
+}
+
 func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
 	g := newServerAt(t, someLog.blocks[0])
 	g.opened(wire.Hello{Self: server, Commit: endless})
