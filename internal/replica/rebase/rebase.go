@@ -3,7 +3,7 @@
 //  1. Replay takes about an eighth of a core, or half while a reader waits for it.
 //  2. A return is waited out, since a new view would be out of date at once. That wait ends soon if the return stalls.
 //  3. A replica that follows its hub's rebases waits twice as long, so that the hub comes first.
-//  4. Whatever the reasons to wait, a rebase begins within ageMax of the view's falling behind.
+//  4. Whatever the reasons to wait, a rebase begins in time to end within ageMax of the view's falling behind, if it takes up to half of that.
 package rebase
 
 import (
@@ -96,8 +96,10 @@ func (p *Schedule) Due(now time.Duration, s Staleness) bool {
 	if p.builtAt == 0 {
 		rested = math.MaxInt64
 	}
+	// The view ages during the replay too. But one that takes most of ageMax must leave the log some time.
+	age := stale + min(max(s.Each, s.Slowed)*time.Duration(s.Tentative), ageMax/2)
 	switch {
-	case stale >= ageMax, !s.Led && stale >= ageMax-hubLead:
+	case age >= ageMax, !s.Led && age >= ageMax-hubLead:
 		return true
 	case p.wanted || !s.Ready && !s.CatchingUp:
 		return rested >= cost

@@ -117,8 +117,9 @@ func TestNoReasonToWaitKeepsAViewForOverAMinute(t *testing.T) {
 			s.Led = true
 			return s
 		})
-		if hub >= led || led > time.Minute {
-			t.Errorf("%s: a hub waits for %v, and a replica that follows it for %v", name, hub, led)
+		replay := max(at(led).Each, at(led).Slowed) * time.Duration(at(led).Tentative)
+		if hub >= led || (led+replay).Truncate(time.Second) > time.Minute {
+			t.Errorf("%s: a hub waits for %v, and a replica that follows it for %v and a replay of %v", name, hub, led, replay)
 		}
 	}
 }
