@@ -22,6 +22,8 @@ A replica's own writes for holds have an administrator's rights, without a token
 A thief with an administrator's token can sign a notice that has no write behind it. That does no more than a revocation of his would, and ends when his own is final.
 A stolen voter can sign false final notices. They are dropped when the log revokes its key. Writes are dropped for `--issued` only on the log's word, since that takes a new start, which a notice that could not be saved would bring about again and again.
 
+The first version signed a notice for any revocation that named this replica as its origin, under whatever credentials the write had. The simulation with `--rebuild --thief` showed that those can be another's. Peers then refused the notice and ended each link. A replica now checks its own notices as its peers will.
+
 ## A replica that can't be sure
 
 A new machine with an old copy of `identity` has no file to go by. So until a replica serves reads, it doesn't act on its own clients' revocations. The cost is that an honest administrator can't shut a thief out at a restored server in a dark camp, until that has caught up. It serves no reads meanwhile.

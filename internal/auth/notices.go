@@ -94,14 +94,17 @@ func (w *Watch) noticed() map[schema.Revoked]bool {
 	return noticed
 }
 
-func (w *Watch) sign(final bool, under *bayou.Credentials, by schema.Author, list []schema.Revoked) {
+// sign makes no notice that peers would refuse. A write of this replica's may have come back to it under a voter's credentials.
+func (w *Watch) sign(final bool, under *bayou.Credentials, list []schema.Revoked) {
 	for part := range slices.Chunk(list, wire.RevocationsMax) {
 		m := wire.Revocations{Final: final, Stream: under.ID.Stream, Credentials: []byte(under.Text)}
 		for _, r := range part {
 			m.Rows = wire.AppendRevoked(m.Rows, r)
 		}
 		m.Signature = w.notary.Sign(m.Statement())
-		w.add(&Notice{Revocations: m, Signer: w.self, By: by}, part)
+		if n, err := w.check(m, part); err == nil {
+			w.add(n, part)
+		}
 	}
 }
 
@@ -117,7 +120,7 @@ func (w *Watch) release() {
 			run = append(run, p.Revoked)
 		}
 		if len(run) > 0 && (i+1 == len(w.withheld) || w.withheld[i+1].by != p.by || w.withheld[i+1].warrant == nil) {
-			w.sign(false, p.warrant, p.by, run)
+			w.sign(false, p.warrant, run)
 			run = nil
 		}
 	}
@@ -132,7 +135,7 @@ func (w *Watch) SignFinal(head *state.Tables) {
 	}
 	unsigned := slices.DeleteFunc(slices.Clone(committed[w.finals.signed:]), func(r schema.Revoked) bool { return w.finals.has[r] })
 	w.finals.signed = len(committed)
-	w.sign(true, w.notary.Vouch(0), schema.Author{}, unsigned)
+	w.sign(true, w.notary.Vouch(0), unsigned)
 }
 
 // Hear takes a peer's notice. An error means that no honest peer would have sent it.
@@ -141,20 +144,26 @@ func (w *Watch) Hear(from schema.KeyID, m wire.Revocations, head *state.Tables) 
 	if err != nil || !slices.ContainsFunc(list, func(r schema.Revoked) bool { return !w.finals.has[r] }) {
 		return err
 	}
-	signer, err := w.notary.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
-	if err != nil {
-		return err
-	}
-	n := &Notice{Revocations: m, Signer: signer.Key, By: signer.Author, from: from}
-	may := m.Final && signer.Voter || !m.Final && !signer.Voter && !signer.Tokenless && n.By.Rights >= booking.Revoke.Needs() &&
-		!slices.ContainsFunc(list, func(r schema.Revoked) bool { return r.By != n.By.Name })
-	if !may || !signer.Signed(m.Statement(), m.Signature) {
-		return errors.New("neither a voter nor an administrator stands behind its revocations")
-	}
-	if !w.barred.Finally(schema.Credential{ID: n.Signer}) && (m.Final || w.isNews(n, list, head)) {
+	n, err := w.check(m, list)
+	if err == nil && !w.barred.Finally(schema.Credential{ID: n.Signer}) && (m.Final || w.isNews(n, list, head)) {
+		n.from = from
 		w.add(n, list)
 	}
-	return nil
+	return err
+}
+
+// check wants a voter behind final revocations, and an administrator's token behind tentative ones.
+func (w *Watch) check(m wire.Revocations, list []schema.Revoked) (*Notice, error) {
+	signer, err := w.notary.Examine(bayou.NewCredentials(m.Stream, string(m.Credentials)))
+	if err != nil {
+		return nil, err
+	}
+	may := m.Final && signer.Voter || !m.Final && !signer.Voter && !signer.Tokenless && signer.Author.Rights >= booking.Revoke.Needs() &&
+		!slices.ContainsFunc(list, func(r schema.Revoked) bool { return r.By != signer.Author.Name })
+	if !may || !signer.Signed(m.Statement(), m.Signature) {
+		return nil, errors.New("neither a voter nor an administrator stands behind its revocations")
+	}
+	return &Notice{Revocations: m, Signer: signer.Key, By: signer.Author}, nil
 }
 
 // isNews reports whether a tentative notice is worth keeping.

@@ -3,8 +3,11 @@ package auth
 import (
 	"testing"
 
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
+	"emberline/internal/origin/origintest"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -31,5 +34,18 @@ func TestALaptopSignsNoRevocationInItsOwnName(t *testing.T) {
 	m.Signature = notary.Sign(m.Statement())
 	if NewWatch(notary, keyOf("self"), Kept{}, commit.Roster{}).Hear(keyOf("peer"), m, state.New()) == nil {
 		t.Error("it is taken")
+	}
+}
+
+// A restored replica gets its own writes back, and may get them on a voter's word.
+func TestARevocationThatHasComeBackWithoutItsWarrantGetsNoNotice(t *testing.T) {
+	victim := schema.Author{Token: schema.Credential{ID: keyOf("token")}}
+	by := schema.Author{Name: "ada", Rights: schema.Admin, Via: schema.Credential{ID: keyOf("self")}}
+	revoke := booking.Request{Op: booking.Revoke, By: by, Revocation: schema.Revocation{Token: victim.Token.ID}}
+	vouched := &bayou.Proof{Credentials: origintest.Notary{Name: "hq", Voter: true}.Vouch(7)}
+	w := NewWatch(origintest.Notary{Name: "self"}, keyOf("self"), Kept{}, commit.Roster{})
+	w.Resume([]*bayou.Write{{ID: "ada:1", Body: revoke.Encode(), Proof: vouched}}, true)
+	if b := w.Barred(); !b.Token(victim) || len(b.Kept().Notices) != 0 {
+		t.Errorf("it is in force: %t, with the notices %v", b.Token(victim), b.Kept().Notices)
 	}
 }
