@@ -53,6 +53,15 @@ func (j *judge) rightlyTellsOfSalvage(call *record.Call) (damaged bool) {
 	return damaged
 }
 
+// rightlyTellsOfLostFolder says that a status has no other alarm, and that its replica has been wiped or restored.
+func (j *judge) rightlyTellsOfLostFolder(call *record.Call) bool {
+	alarm := string(call.Status.Alarm)
+	replaced := func(s *record.Step) bool { return s.Kind != record.Damage && s.Begin < call.End }
+	return strings.HasPrefix(alarm, `"`+lostFolderAlarm) && !strings.Contains(alarm, "; also, ") && slices.ContainsFunc(j.faults.losses[call.Replica], replaced)
+}
+
+const lostFolderAlarm = "this replica lacks tentative writes that were lost with its data folder"
+
 // ownLines gives an entry's lines, without the one that a replica adds when it sends a write again after damage.
 // That is the last, and is named after the stream which the write has left.
 func (j *judge) ownLines(e *entry) []record.Epoch {

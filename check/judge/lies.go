@@ -421,6 +421,12 @@ var liesOfReplicas = []lie{
 		refuse(l.single(func(r *request) bool { return l.revocations[r.author] == nil }).sends[0].Call, 401)
 	}},
 	{"a replica raises an alarm", staysUp, func(l liar) { last(l.polls[l.Replicas[0].Name]).Status.Alarm = json.RawMessage(`"fork"`) }},
+	{"a replica that has kept its folder says that it has lost it", staysUp, func(l liar) {
+		kept := place(l, l.Calls, func(c *record.Call) bool {
+			return c.Route == record.GetStatus && c.OK() && len(l.faults.losses[c.Replica]) == 0
+		})
+		last(l.polls[kept.Replica]).Status.Alarm = json.RawMessage(`"` + lostFolderAlarm + `"`)
+	}},
 	{"a replica ends by itself", staysUp, func(l liar) { refuse(last(l.polls[l.Replicas[0].Name]), 0) }},
 	{"a replica does not start", staysUp, func(l liar) {
 		place(l, l.Steps, func(s *record.Step) bool { return s.Kind == "start" }).Error = "exit status 1"

@@ -54,7 +54,7 @@ func (j *judge) judgeReplicas() {
 				j.expect(oneOrder, false, "%v is at commit %d, but the final log could have had only %d by then", call, status.Commit, j.reach(call.End))
 			}
 			ofClock := strings.HasPrefix(string(status.Alarm), `"this machine's clock is`) && j.mayDoubtClock(replica.Name, call.End)
-			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil || ofClock || j.rightlyTellsOfSalvage(call), "%v raises an alarm: %s", call, status.Alarm)
+			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil || ofClock || j.rightlyTellsOfSalvage(call) || j.rightlyTellsOfLostFolder(call), "%v raises an alarm: %s", call, status.Alarm)
 		}
 		j.judgeServed(replica.Name)
 		j.judgeSettling(replica.Name)

@@ -85,7 +85,7 @@ var troubleWords = []client.Trouble{
 	{Kind: "stopped", Text: "it can't apply new commits"},
 	{Kind: "two_logs", Text: "it has met another log, or has been replaced"},
 	{Kind: "damage", Text: "its history or its roster is damaged or can't be saved"},
-	{Kind: "salvaged", Text: "its tentative writes were damaged, and some may be missing"},
+	{Kind: "salvaged", Text: "its tentative writes were damaged or lost with its data folder, and some may be missing"},
 	{Kind: "clock", Text: "its clock is far off"},
 	{Kind: "cloned", Text: "it has found two running machines with one identity"},
 	{Kind: "crashed", Text: "a fault in the program has ended it"},

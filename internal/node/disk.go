@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/highwater"
@@ -28,15 +27,13 @@ func (sh *shell) checkDisk() {
 		return
 	}
 	space := sh.space()
-	var lost bayou.Name
 	sh.mu.do(func() {
-		lost = replica.Reporter{Replica: sh.replica}.LostWrite()
 		sh.stepLocked(replica.ShellTroubles(sh.troubles()))
 		if sh.stepLocked(replica.SpaceLeft(space)); sh.folder.LacksRoom() {
 			sh.saved.send() // so that writes stop waiting for their sync
 		}
 	})
-	_ = sh.noteLostWrite(lost) // the next check tries again
+	_ = sh.reviewLostWrites() // the next check tries again
 }
 
 // space keeps the last of the disk for this replica's own writes, and the very last for the store's housekeeping.
@@ -50,24 +47,30 @@ func (sh *shell) space() flush.Space {
 	return flush.Plenty // a disk that doesn't tell its free space still shows when it has none
 }
 
-// loadMark returns the folder's mark, less a write that a salvage has found to be lost: a camp that is cut
-// off would wait for that in vain. A voter does wait until it has caught up, and so does a replica that has kept nothing.
+// loadMark returns the folder's mark, less the writes that a salvage has found to be lost: a camp that is cut
+// off would wait for those in vain. A voter does wait until it has caught up, and so does a replica that has kept nothing.
 func (sh *shell) loadMark() highwater.Mark {
 	mark := sh.mark.load()
-	sh.folder.NoteStored(mark.Write)
+	for _, last := range mark.Writes() {
+		sh.folder.NoteStored(last)
+	}
 	loss := sh.folder.Tail.Loss()
 	if loss == nil {
 		return mark
 	}
 	sh.cfg.Log.Error("the tentative writes were damaged, and the sound ones have been salvaged", "kept", loss.Kept, "old_store", loss.Aside, "err", loss.Cause)
-	if loss.Includes(mark.Write) && loss.Kept > 0 && !sh.cfg.isVoter() {
-		mark.Write = bayou.Name{}
+	if loss.Kept > 0 && !sh.cfg.isVoter() {
+		mark.Forget(loss.Includes)
 	}
 	return mark
 }
 
-// lossAlarm is empty unless the tentative writes have been salvaged.
+// lossAlarm is empty unless tentative writes may be missing.
 func (sh *shell) lossAlarm(r replica.Reporter) string {
+	return joinAlarms(sh.salvageAlarm(r), sh.lostAlarm())
+}
+
+func (sh *shell) salvageAlarm(r replica.Reporter) string {
 	loss := sh.folder.Tail.Loss()
 	if loss == nil {
 		return ""
@@ -84,7 +87,7 @@ func (sh *shell) lossAlarm(r replica.Reporter) string {
 
 // troubles stands for lossAlarm and shunAlarm.
 func (sh *shell) troubles() (t wire.Troubles) {
-	if sh.folder.Tail.Loss() != nil {
+	if sh.folder.Tail.Loss() != nil || sh.lost.stands.Load() {
 		t |= wire.Salvaged
 	}
 	if sh.cfg.shunned() != nil {

@@ -82,6 +82,17 @@ func TestRetireVouchesForNoFolderThatIsShortOfItsMark(t *testing.T) {
 	}
 }
 
+func TestRetireRefusesAFolderThatHasLostWrites(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Laptop)
+	n, err := Start(cfg)
+	mustDo(t, err)
+	mustDo(t, errors.Join(n.Close(), os.WriteFile(filepath.Join(cfg.Dir, lostFile), []byte(`{"Stream":1,"Seq":3}`), 0o600)))
+	if _, err := Retire(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), lostFile) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestRetireBlamesADiskThatIsLow(t *testing.T) {
 	t.Parallel()
 	cfg := newHome(t, trust.Voter)
@@ -109,6 +120,27 @@ func TestAMarkFromBeforeFolderFormatSevenStillCounts(t *testing.T) {
 	want.Commit, want.Digest = 9, bayou.Digest{1, 2}
 	if f.close(want.Point()); newMarkFile(cfg).load() != want {
 		t.Errorf("the next mark is read as %+v", newMarkFile(cfg).load())
+	}
+}
+
+func TestAMarksEarlierWritesDoNotOutlastARollback(t *testing.T) {
+	cfg := newHome(t, trust.Laptop)
+	f, want := newMarkFile(cfg), highwater.Mark{Commit: 7, Write: bayou.Name{Stream: 1, Seq: 3}}
+	want.Earlier[highwater.EarlierMax-1] = bayou.Name{Stream: 2, Seq: 5}
+	expect := func(record []byte) {
+		t.Helper()
+		if got, err := f.decode(record); err != nil || got != want {
+			t.Errorf("it is read as %v at commit %d: %v", got.Writes(), got.Commit, err)
+		}
+	}
+	record := f.encode(want)
+	expect(record)
+	want = highwater.Mark{Commit: 9, Write: want.Write}
+	old, _ := binary.Append(nil, binary.BigEndian, [7]uint64{9, 1, 3}) // as release 0.4.0 overwrites it
+	copy(record, f.sealed(old))
+	expect(record)
+	if !bytes.HasPrefix(f.encode(want), f.sealed(old)) {
+		t.Error("that release could not read a new mark")
 	}
 }
 

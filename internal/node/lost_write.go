@@ -1,59 +1,93 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"emberline/internal/bayou"
 	"emberline/internal/disk"
 	"emberline/internal/replica"
 )
 
-// lostFile, in the data folder, names a tentative write that the replica had before that folder was wiped or put back, and has not
-// found again. The last backup may have the only copy, so none is made until the write turns up or an operator deletes the file.
+// lostFile, in the data folder, names tentative writes that the replica had before that folder was wiped or put back, and has not found
+// again. The old folder or the last backup may have the only copies. So until they turn up, or an operator deletes the file, the
+// replica raises an alarm, makes no backup and doesn't retire.
 const lostFile = "writes.lost"
 
-// noteLostWrite writes that file, once. Its caller holds checkingDisk.
-func (sh *shell) noteLostWrite(lost bayou.Name) error {
-	if lost.Seq == 0 || sh.notedLost || sh.cfg.isVoter() { // a voter's last write is mostly a camp's, and a backup of its commits matters more
+type lostWrites struct {
+	noted  bool        // this shell has written the file; guarded by checkingDisk
+	stands atomic.Bool // the file was there at the last look, or should have been
+}
+
+// reviewLostWrites writes that file once, and removes it when all that it names is here. Its caller holds checkingDisk.
+func (sh *shell) reviewLostWrites() error {
+	var lost []bayou.Name
+	sh.look(func(r replica.Reporter) { lost = r.LostWrites() })
+	path := filepath.Join(sh.cfg.Dir, lostFile)
+	data, err := disk.ReadFile(path)
+	if len(lost) > 0 && !sh.lost.noted && !sh.cfg.isVoter() { // a voter's writes are mostly the camps', and a backup of its commits matters more
+		for _, name := range lost {
+			line, _ := json.Marshal(name) // numbers always encode
+			data = append(data, line...)
+		}
+		if err = disk.WriteFile(path, data); err == nil {
+			sh.lost.noted = true
+			sh.cfg.Log.Error("tentative writes were lost with the data folder, and no replica in reach has them; the last backup may")
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		sh.lost.stands.Store(false)
 		return nil
 	}
-	data, _ := json.Marshal(lost) // numbers always encode
-	err := disk.WriteFile(filepath.Join(sh.cfg.Dir, lostFile), data)
-	if sh.notedLost = err == nil; sh.notedLost {
-		sh.cfg.Log.Error("tentative writes were lost with the data folder, and no replica in reach has them; the last backup may")
+	found := err == nil && sh.holdsAll(data)
+	if sh.lost.stands.Store(!found); found {
+		return os.Remove(path)
 	}
 	return err
 }
 
-// checkLostWrite fails while the write that the file names is missing.
-func (sh *shell) checkLostWrite() error {
-	sh.checkingDisk.Lock()
-	defer sh.checkingDisk.Unlock()
-	var lost bayou.Name
-	sh.look(func(r replica.Reporter) { lost = r.LostWrite() })
-	if err := sh.noteLostWrite(lost); err != nil {
-		return err
-	}
-	path := filepath.Join(sh.cfg.Dir, lostFile)
-	data, err := disk.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var found bool
-	if err == nil && json.Unmarshal(data, &lost) == nil {
+// holdsAll is false for a list that is damaged.
+func (sh *shell) holdsAll(list []byte) bool {
+	held, names := len(list) > 0, json.NewDecoder(bytes.NewReader(list))
+	for held {
+		var name bayou.Name
+		if err := names.Decode(&name); err != nil {
+			return err == io.EOF
+		}
+		held = false
 		sh.look(func(r replica.Reporter) {
 			log, _ := r.Inspect()
-			found = log.Held(lost.Stream) >= lost.Seq
+			held = log.Held(name.Stream) >= name.Seq
 		})
 	}
-	if found {
-		return os.Remove(path)
+	return false
+}
+
+// lostAlarm is empty unless the file stands.
+func (sh *shell) lostAlarm() string {
+	if !sh.lost.stands.Load() {
+		return ""
 	}
-	return &replica.BehindError{Missing: fmt.Sprintf("tentative writes that were lost with its data folder, and that its last backup may still have. "+
-		"To get them back, restore that at a spare machine and start it. Or have the crews check their bookings, and delete %s", path)}
+	return "this replica lacks " + explainLost(sh.cfg.Dir)
+}
+
+func explainLost(dir string) string {
+	return fmt.Sprintf("tentative writes that were lost with its data folder. A laptop that is off, the old folder or its last backup may still have them. "+
+		"To get them back, start that laptop, or a spare machine on that folder or backup. Or have the crews check their bookings, and delete %s", filepath.Join(dir, lostFile))
+}
+
+// checkLostWrites fails while the file stands.
+func (sh *shell) checkLostWrites() error {
+	sh.checkingDisk.Lock()
+	defer sh.checkingDisk.Unlock()
+	if err := sh.reviewLostWrites(); !sh.lost.stands.Load() {
+		return err
+	}
+	return &replica.BehindError{Missing: explainLost(sh.cfg.Dir)}
 }

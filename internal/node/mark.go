@@ -49,9 +49,15 @@ func newMarkFile(cfg Config) *markFile {
 	return f
 }
 
+// A record begins with the part that release 0.4.0 reads and overwrites. The rest counts only under a checksum of the whole.
+const (
+	markHeadSize   = 56
+	markDigestSize = len(bayou.Digest{})
+)
+
 func (f *markFile) encode(m highwater.Mark) []byte {
 	record, _ := binary.Append(nil, binary.BigEndian, m) // fixed-size numbers always encode
-	return f.sealed(record)
+	return f.sealed(append(f.sealed(record[:markHeadSize]), record[markHeadSize:]...))
 }
 
 // sealed puts the cluster's name under the checksum, so that another cluster's mark doesn't count.
@@ -62,8 +68,12 @@ func (f *markFile) sealed(record []byte) []byte {
 // decode also takes a mark from before folder format 7, which ends before the digest.
 func (f *markFile) decode(data []byte) (m highwater.Mark, err error) {
 	record := make([]byte, binary.Size(m))
-	for _, size := range []int{len(record), len(record) - len(m.Digest)} {
-		if len(data) >= size && bytes.HasPrefix(data, f.sealed(data[:size])) {
+	isSealed := func(size int) bool { return len(data) >= size && bytes.HasPrefix(data, f.sealed(data[:size])) }
+	if isSealed(len(record) + crc32.Size) {
+		copy(record[markHeadSize:], data[markHeadSize+crc32.Size:])
+	}
+	for _, size := range []int{markHeadSize, markHeadSize - markDigestSize} {
+		if isSealed(size) {
 			copy(record, data[:size])
 			_, err = binary.Decode(record, binary.BigEndian, &m)
 			return m, err

@@ -43,7 +43,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		return 0, err
 	case last < mark.Commit:
 		return 0, notTheFolder(cfg, fmt.Sprint("commits that it once had, up to number ", mark.Commit))
-	case len(names) == 0 && last == 0 && mark.Write.Seq == 0 && !cfg.isVoter():
+	case len(names) == 0 && last == 0 && len(mark.Writes()) == 0 && !cfg.isVoter():
 		return 0, nil
 	}
 	cfg.retiring = true
@@ -166,8 +166,11 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 }
 
 // savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
-// It also returns the last commit there. It fails while the loss from a salvage has yet to be dealt with.
+// It also returns the last commit there. It fails while a loss of writes has yet to be dealt with.
 func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
+	if _, err := os.Stat(filepath.Join(cfg.Dir, lostFile)); err == nil {
+		return nil, 0, errors.New("this replica lacks " + explainLost(cfg.Dir) + ". It removes that file by itself if they turn up while it runs")
+	}
 	folder, err := openFolder(cfg.Dir, cfg.Identity, keepAll)
 	if err != nil {
 		return nil, 0, err

@@ -84,6 +84,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 		sealers: wire.Config{Sealers: c.members.sealers.Certificates(), Claims: c.succession.claims.All()},
 		commits: antientropy.Commits{History: c.History, After: from, UpTo: head.Commit, Kind: antientropy.Far},
 	}
+	s.hello.Unsure = !c.start.ready || !c.borneOut() || Reporter(c).Disputed() != ""
 	for reader := bayou.NewPeer(); ; {
 		quota := antientropy.OfferQuota
 		quota.Credentials = 0 // a file has no short spells to fit into
@@ -147,7 +148,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	}
 	if err := c.db.compare(hello.Commit, hello.Digest); err != nil {
 		if signer.Role == wire.Voter {
-			c.meetOtherLog(signer.Name, signer.Credential, hello.Commit)
+			c.meetOtherLogIn(hello, signer, hello.Commit)
 		}
 		return nil, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
@@ -178,7 +179,7 @@ func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
 	}
 	if err := c.deliver(d, m); err != nil {
 		if errors.Is(err, bayou.ErrFork) {
-			c.meetOtherLog(d.signer.Name, d.signer.Credential, head)
+			c.meetOtherLogIn(d.hello, d.signer, head)
 		}
 		return false, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
@@ -234,13 +235,38 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 		return SyncPoint{}, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
 	}
 	c.census.NoteFile(d.signer, d.hello, uint32(d.Writes), d.oldest)
-	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
-		c.start.refill.caughtUp(false)
-		c.db.mark.SeekWrite(c.db.log.Held, true)
+	if d.From.Role == wire.Voter && !c.isVoter() && !d.hello.Unsure && d.Stated == c.db.head() {
+		c.takeVotersWord(d.hello.Written)
 	}
 	point := SyncPoint{tail: c.Tail.SyncPoint(), history: c.History.SyncPoint()}
 	c.wantSync(point)
 	return point, nil
+}
+
+// takeVotersWord does for a camp without a link what being in touch would. A voter had just this log when it wrote a file.
+// That says nothing of what has happened since, and a stick may lie about for weeks.
+func (c Courier) takeVotersWord(written int64) {
+	if c.start.refill.isSince(written) {
+		c.start.refill.caughtUp(false)
+		c.db.mark.SeekWrites(c.db.log.Held, true)
+	}
+	if c.dispute.With != "" && written > c.dispute.Met {
+		c.endDispute()
+	}
+	notes.Save(c.Tail, notes.BorneOut, max(c.borneOutAt(), min(written, c.Wall().UnixMilli())))
+}
+
+// borneOutAt returns when the newest such file was written, or zero.
+func (c Courier) borneOutAt() (written int64) {
+	_ = notes.Load(c.Tail, notes.BorneOut, &written) // it has passed its checksum
+	return written
+}
+
+// meetOtherLogIn passes over a file that is older than that, since its log may long have been given up.
+func (c Courier) meetOtherLogIn(file wire.Hello, signer auth.Key, at bayou.CSN) {
+	if file.Written >= c.borneOutAt() {
+		c.meetOtherLog(signer.Name, signer.Credential, at)
+	}
 }
 
 // Awaiting counts the file's writes that have no result here yet, and reports whether some are

@@ -15,6 +15,7 @@ import (
 // Two logs come about if voters are restored without some commits, or if the machines that they replace
 // run on while cut off. A replica that meets a second log can't tell which will be kept. So it calls
 // nothing final, until it has been in touch with a primary for a while and has met the other no more.
+// Without a link, a later carried file from a voter with its log does the same.
 //
 // That takes a voter's word or signature, so no stolen laptop can bring it about. Nor does a voter stop voting for it.
 //
@@ -25,6 +26,7 @@ import (
 type dispute struct {
 	With   string
 	Commit bayou.CSN // the logs differ at or before it
+	Met    int64     // in milliseconds since 1970
 
 	Proof *wire.Evidence // of the other log, if one has been shown
 	// Led is set at a voter once it has seen that the other log has a primary.
@@ -73,7 +75,7 @@ func (r *Replica) meetOtherLog(peer string, vouchedBy schema.Credential, at bayo
 	if r.db.revocations.Barred().Revoked(auth.Key{Credential: vouchedBy}) {
 		return false
 	}
-	if r.dispute.With != peer {
+	if r.dispute.Met = r.Wall().UnixMilli(); r.dispute.With != peer {
 		r.Log.Error("met another log, so nothing is called final here", "peer", peer, "commit", at)
 		r.dispute.With, r.dispute.Commit = peer, min(at, cmp.Or(r.dispute.Commit, at))
 		r.saveDispute()
@@ -85,6 +87,12 @@ func (r *Replica) meetOtherLog(peer string, vouchedBy schema.Credential, at bayo
 func (r *Replica) saveDispute() {
 	notes.Save(r.Tail, notes.Dispute, r.dispute)
 	r.disk.Tail.Sync()
+}
+
+func (r *Replica) endDispute() {
+	r.Log.Info("the other log is gone, and results are called final again", "peer", r.dispute.With)
+	r.dispute = dispute{}
+	r.Tail.DropNote(notes.Dispute)
 }
 
 // borneOut reports whether the replica's log is that of a primary. No link lasts between two logs, so it is enough to be in touch.
@@ -140,9 +148,7 @@ func (r *Replica) tickDispute(links []*Link, now time.Duration) {
 	case !r.borneOut():
 		d.calmSince = r.awake
 	case r.awake-d.calmSince >= disputeLasts:
-		r.Log.Info("the other log is gone, and results are called final again", "peer", d.With)
-		*d = dispute{}
-		r.Tail.DropNote(notes.Dispute)
+		r.endDispute()
 	}
 	if r.dispute.With != "" { // then no link may wait for its turn
 		links = r.links.greeted()

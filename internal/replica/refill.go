@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica/flush"
@@ -34,6 +36,8 @@ type refillGoal struct {
 	Restored bool
 	// Unmarked is set from the restore until the machine has had a mark. One that has never run has none to delete.
 	Unmarked bool
+	// Since is when the folder was restored, or else found to be old, in milliseconds since 1970.
+	Since int64
 }
 
 func (g refillGoal) highest() bayou.CSN { return max(g.Proven, g.Claimed) }
@@ -58,6 +62,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 	}
 	goal := f.goal
 	goal.Unmarked = goal.Unmarked && f.db.mark.Mark() == highwater.Mark{}
+	goal.Since = cmp.Or(goal.Since, f.Wall().UnixMilli())
 	for _, l := range open {
 		if b := router.Beacon(); b != nil {
 			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))
@@ -84,6 +89,11 @@ func (f *refill) caughtUp(withPrimary bool) {
 	}
 }
 
+// isSince reports whether a time is known to be later than all that the folder has lost.
+func (f *refill) isSince(unixMilli int64) bool {
+	return unixMilli >= cmp.Or(f.goal.Since, time.Unix(f.Self.Since, 0).UnixMilli())
+}
+
 // short reports whether readers would see less than the goal. A release that can apply no more commits shows what it has.
 func (f *refill) short() bool {
 	return (f.goal.Restored || f.db.view.Point().Commit < f.goal.highest()) && f.db.log.Stopped() == nil
@@ -91,7 +101,7 @@ func (f *refill) short() bool {
 
 func (f *refill) explain() string {
 	if f.goal.Restored {
-		return "a current state: it was restored from a backup, and has yet to catch up with a replica that serves reads"
+		return "a current state: it was restored from a backup, and has yet to catch up with a replica that serves reads, or to read a file that a voter has written since"
 	}
 	return fmt.Sprintf("a current state: it has started with an old or empty data folder, and is catching up to commit %d", f.goal.highest())
 }
@@ -142,9 +152,12 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.
 // The high-water mark can't always tell, since it lags, and may be an old copy itself.
-func NoteRestored(tail *store.Tail) {
+func NoteRestored(tail *store.Tail) { NoteRestoredAt(tail, time.UnixMilli(0)) }
+
+// NoteRestoredAt is for a restore whose time is known. Otherwise that of the next start stands for it.
+func NoteRestoredAt(tail *store.Tail, at time.Time) {
 	notes.Save(tail, notes.Restored, true)
 	notes.Save(tail, notes.Claiming, true)
 	holds.NoteRestored(tail)
-	notes.Save(tail, notes.Refill, refillGoal{Restored: true, Unmarked: true})
+	notes.Save(tail, notes.Refill, refillGoal{Restored: true, Unmarked: true, Since: at.UnixMilli()})
 }

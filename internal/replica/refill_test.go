@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,19 +112,94 @@ func TestEmptyReplicaThatIsLowOnDiskServesNothing(t *testing.T) {
 	}
 }
 
-func TestAVotersFileEndsTheSearchForALostWrite(t *testing.T) {
+// readVotersFile has a replica read a file with no more commits than it has.
+func (g *rig) readVotersFile(hello wire.Hello) error {
+	c := Courier{g.Replica}
+	if hello.Self = office; hello.Commit == 0 {
+		hello.Commit, hello.Digest = g.db.log.Head().Commit, g.db.log.Head().Digest
+	}
+	d, err := c.BeginDelivery(auth.Key{Name: office.Name, Role: office.Role}, hello)
+	if err == nil {
+		_, err = c.EndDelivery(d)
+	}
+	g.pass(time.Second, nil)
+	return err
+}
+
+func TestOnlyANewFileFromAVoterThatServesEndsTheWait(t *testing.T) {
+	for name, age := range map[string]func(g *rig){
+		"restored":        func(g *rig) { g.reclaim() },
+		"without a write": func(g *rig) { g.cfg.Mark.Write = bayou.Name{Stream: 0xabcdef, Seq: 1} },
+	} {
+		g, first := newLaptop(t), someLog.blocks[0]
+		g.commit(someLog.span(0, 1))
+		g.pass(time.Minute, nil)
+		g.cfg.Mark = g.db.mark.Mark()
+		before := g.Wall().Add(-time.Second).UnixMilli()
+		age(g)
+		g.switchOn().pass(time.Minute, nil)
+		since := g.Wall().UnixMilli()
+		g.pass(time.Minute, nil)
+		g.switchOn().pass(time.Minute, nil) // while the stick is on its way
+		for file, hello := range map[string]wire.Hello{
+			"that is older":      {Written: before},
+			"of an unsure voter": {Written: since, Unsure: true},
+			"with fewer commits": {Written: since, Commit: first.Last(), Digest: first.Digest},
+		} {
+			if g.must(g.readVotersFile(hello)); g.start.ready {
+				t.Fatalf("%s, it serves reads after a file %s", name, file)
+			}
+		}
+		if g.must(g.readVotersFile(wire.Hello{Written: since})); !g.start.ready {
+			t.Errorf("%s, it still says: %v", name, g.start.check())
+		}
+	}
+}
+
+func TestAFileSaysWhetherItsWriterWasSureOfItsLog(t *testing.T) {
+	lone, cutOff := newVoterAmong(t), newVoterAmong(t, "second", "third")
+	for g, want := range map[*rig]bool{lone: false, cutOff: true} {
+		if g.pass(time.Minute, nil); must(Courier{g.Replica}.Ship("", nil)).hello.Unsure != want {
+			t.Errorf("with the status %+v, whether it is unsure is %t", g.report().Status(), !want)
+		}
+	}
+}
+
+func TestTheNewestFileDecidesWhetherThereAreTwoLogs(t *testing.T) {
 	g := newLaptop(t)
 	g.commit(someLog.blocks[0])
-	g.pass(aloneAfter+planEvery, nil)
-	g.cfg.Mark = g.db.mark.Mark()
-	g.cfg.Mark.Write = bayou.Name{Stream: 0xabcdef, Seq: 1}
-	if g.switchOn().pass(time.Minute, nil); g.start.ready {
-		t.Fatal("it serves an old folder")
+	g.pass(time.Minute, nil)
+	expect := func(after string, disputed bool, hello wire.Hello) {
+		t.Helper()
+		err := g.readVotersFile(hello)
+		if g.switchOn().pass(time.Minute, nil); (g.report().Disputed() != "") != disputed || errors.Is(err, bayou.ErrFork) != (hello.Commit != 0) {
+			t.Fatalf("after %s it says %q: %v", after, g.report().Disputed(), err)
+		}
 	}
-	head, c := g.db.log.Head(), Courier{g.Replica}
-	d := must(c.BeginDelivery(auth.Key{Name: office.Name, Role: office.Role}, wire.Hello{Self: office, Commit: head.Commit, Digest: head.Digest}))
-	must(c.EndDelivery(d))
-	if g.pass(time.Second, nil); !g.start.ready {
-		t.Errorf("it still says: %v", g.start.check())
+	otherLog := func(written int64) wire.Hello {
+		return wire.Hello{Written: written, Commit: g.db.head(), Digest: bayou.Digest{1}}
+	}
+	then := g.Wall().UnixMilli()
+	expect("a file of its own log", false, wire.Hello{Written: then})
+	expect("an older file of another", false, otherLog(then-1))
+	expect("a newer one", true, otherLog(then+1))
+	expect("the first again", true, wire.Hello{Written: then})
+	expect("a new one of an unsure voter", true, wire.Hello{Written: g.Wall().UnixMilli(), Unsure: true})
+	expect("a new one of its own log", false, wire.Hello{Written: g.Wall().UnixMilli()})
+}
+
+// The last write may be an express copy, or another camp's, and commit without those before it.
+func TestAWipedReplicaMissesTheWritesOfEveryStream(t *testing.T) {
+	g, lost, found := newLaptop(t), honestWrite(70, 1), honestWrite(80, 1)
+	g.commit(someLog.blocks[0])
+	g.pass(time.Minute, nil)
+	tail := g.tailDisk.Clone()
+	g.say(g.greeted(server), wire.Writes{lost, found})
+	g.pass(time.Minute, nil)
+	g.cfg.Mark = g.db.mark.Mark()
+	copyOnto(&g.tailDisk, tail)
+	g.switchOn().say(g.hear(server, wire.Status{Commit: g.db.head(), Ready: true}), wire.Writes{found})
+	if g.pass(2*aloneAfter, nil); !slices.Equal(g.report().LostWrites(), []bayou.Name{lost.Name}) {
+		t.Errorf("it misses %v", g.report().LostWrites())
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -148,12 +150,15 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 const restoredName = "RESTORED"
 
 // NoteIfRestored lets note record in the tail, once and durably, that the history has come from a backup.
-func (f *Folder) NoteIfRestored(note func(*Tail)) error {
+func (f *Folder) NoteIfRestored(note func(t *Tail, at time.Time)) error {
 	path := filepath.Join(historyStore.in(f.dir), restoredName)
-	if !exists(path) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	note(f.Tail)
+	note(f.Tail, info.ModTime())
 	if _, err := f.Tail.Flush(); err != nil {
 		return err
 	}

@@ -105,6 +105,8 @@ type Hello struct {
 	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
 
 	Written int64 `cbor:"25,keyasint,omitempty"` // when a carried file was, in milliseconds since 1970
+	// Unsure is set in a carried file whose writer served no reads, called nothing final, or had no primary in reach.
+	Unsure bool `cbor:"26,keyasint,omitempty"`
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.

@@ -6,6 +6,6 @@
 
 **Fix.** A camp's server or a laptop logs the loss, and names the write in `data/writes.lost`. It makes no backup until that write has turned up, or an operator has deleted the file.
 
-**What was weighed.** The same at a voter would refuse the backup that must follow a force. An alarm in `status` would also go off whenever the write is only on a laptop that is shut.
+**What was weighed.** The same at a voter would refuse the backup that must follow a force. An alarm in `status` would also go off whenever the write is only on a laptop that is shut, so at first there was none. [That was wrong](retire-passed-a-replica-that-had-lost-writes.md).
 
 **Test.** `e2e.TestNoBackupReplacesTheLastCopyOfAWriteThatWasWiped`.

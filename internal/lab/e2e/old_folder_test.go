@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -127,10 +128,18 @@ func TestNoBackupReplacesTheLastCopyOfAWriteThatWasWiped(t *testing.T) {
 		if err := l.at(campServer).Backup(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "writes.lost") {
 			t.Fatalf("a backup gives %v", err)
 		}
+		l.user(campServer).expect("status", 0, "writes.lost")
+		eventually(t, func() error {
+			if out, _ := l.user("voter-1").command("replicas --problems").Output(); !strings.Contains(string(out), "lost with its data folder") {
+				return fmt.Errorf("the voter lists %s", out)
+			}
+			return nil
+		})
 		l.shutDown(campServer)
 	}
 	l.start(campServer, campLaptop)
 	l.awaitResult(campServer, "e41:1", "committed booked T-14/0")
+	l.awaitStatus(campServer, "calm", func(s client.Status) bool { return s.Alarm == "" })
 	l.must(l.at(campServer).Backup(t.Context(), io.Discard))
 }
 

@@ -206,11 +206,17 @@ func (c *checker) served(e *Event) bool {
 	return false
 }
 
+func tellsOnlyOfLostWrites(alarm string) bool {
+	return strings.HasPrefix(alarm, "this replica lacks tentative writes that were lost with its data folder") && !strings.Contains(alarm, "; also, ")
+}
+
 func (c *checker) judgeStatus(e *Event, s Status) {
 	if s.Level > s.LevelMax && strings.HasPrefix(s.Alarm, "upgrade needed") {
 		c.report.Met["upgrade needed"]++
 	} else if c.faults.mayDoubtClock(s.Replica, e.At) && strings.HasPrefix(s.Alarm, "this machine's clock is") {
 		c.report.Met["clock alarm"]++
+	} else if tellsOnlyOfLostWrites(s.Alarm) && anyBetween(c.faults.life(s.Replica).diskLosses, 0, e.At) {
+		c.report.Met["alarm for a lost folder"]++
 	} else if s.Alarm != "" {
 		c.fail(OneOrder, e, nil, "%s raised an alarm: %s", s.Replica, s.Alarm)
 	}

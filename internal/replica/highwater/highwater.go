@@ -20,6 +20,43 @@ type Mark struct {
 	Commit bayou.CSN    // the last that was synced, and applied
 	Write  bayou.Name   // the last tentative write that was synced, of any stream; zero if none
 	Digest bayou.Digest // of the log up to Commit; zero if it is not known, as in a mark from before folder format 7
+	// Earlier has the same as Write for other streams whose writes were still waiting, since Write may commit without them.
+	// Unused places are zero. If there are more such streams, it has those that came first.
+	Earlier [EarlierMax]bayou.Name
+}
+
+// EarlierMax is enough for a camp of 16 machines that have each restarted three times in an outage.
+const EarlierMax = 64
+
+// Writes returns all that the mark names.
+func (m Mark) Writes() []bayou.Name {
+	return slices.DeleteFunc(append(m.Earlier[:], m.Write), func(n bayou.Name) bool { return n.Seq == 0 })
+}
+
+// Forget takes some writes out of the mark.
+func (m *Mark) Forget(which func(bayou.Name) bool) {
+	if m.forgetEarlier(which); which(m.Write) {
+		m.Write = bayou.Name{}
+	}
+}
+
+func (m *Mark) forgetEarlier(which func(bayou.Name) bool) {
+	for i, n := range m.Earlier {
+		if n.Seq != 0 && which(n) {
+			m.Earlier[i] = bayou.Name{}
+		}
+	}
+}
+
+// add makes a write the last.
+func (m *Mark) add(last bayou.Name) {
+	if last.Stream != m.Write.Stream {
+		m.forgetEarlier(func(n bayou.Name) bool { return n.Stream == last.Stream })
+		if free := slices.Index(m.Earlier[:], bayou.Name{}); free >= 0 {
+			m.Earlier[free] = m.Write
+		}
+	}
+	m.Write = last
 }
 
 // Point returns the mark's place in the log.
@@ -30,9 +67,10 @@ type Tracker struct {
 	mark   Mark // as the shell was last told
 	folder Mark // what the folder is known to hold
 
-	// What the folder lacks of the mark. Until its commits have been read, lacksWrite may be wrong.
-	lacksCommits, lacksWrite bool
-	lost                     bayou.Name // the marked write, if the search for it was given up
+	// What the folder lacks of the mark. Until its commits have been read, sought may be wrong.
+	lacksCommits bool
+	sought       []bayou.Name
+	lost         []bayou.Name // those for which the search was given up
 
 	unsynced []unsyncedWrite // oldest first
 	heads    []bayou.Point   // the ends of the blocks that the mark has yet to pass, oldest first
@@ -44,17 +82,15 @@ type unsyncedWrite struct {
 	at   store.SyncPoint
 }
 
-// NewTracker compares the mark with the folder's last commit and its tentative writes. The
-// marked write may also be among the commits, which SeekWrite finds out once they are read.
-func NewTracker(mark Mark, last bayou.CSN, saved []*bayou.Write) Tracker {
-	k := Tracker{mark: mark, folder: Mark{Commit: min(last, mark.Commit)}, lacksCommits: last < mark.Commit, lacksWrite: true}
-	if !k.lacksCommits {
-		k.folder.Digest = mark.Digest
+// NewTracker compares the mark with the folder's last commit, and with the last of its tentative writes in each stream. The
+// marked writes may also be among the commits, which SeekWrites finds out once they are read.
+func NewTracker(mark Mark, last bayou.CSN, saved bayou.Vector) Tracker {
+	k := Tracker{mark: mark, folder: mark, lacksCommits: last < mark.Commit}
+	if k.lacksCommits {
+		k.folder.Commit, k.folder.Digest = last, bayou.Digest{}
 	}
-	covers := func(w *bayou.Write) bool { return w.Stream == mark.Write.Stream && w.Seq >= mark.Write.Seq }
-	if mark.Write.Seq == 0 || slices.ContainsFunc(saved, covers) {
-		k.lacksWrite, k.folder.Write = false, mark.Write
-	}
+	k.sought = slices.DeleteFunc(mark.Writes(), func(n bayou.Name) bool { return n.Seq <= saved[n.Stream] })
+	k.folder.Forget(func(n bayou.Name) bool { return n.Seq > saved[n.Stream] })
 	return k
 }
 
@@ -80,7 +116,7 @@ func (k *Tracker) moveTo(commit bayou.CSN) {
 }
 
 // Old reports whether the folder lacks something that this replica once had on disk.
-func (k *Tracker) Old() bool { return k.lacksCommits || k.lacksWrite }
+func (k *Tracker) Old() bool { return k.lacksCommits || k.LacksWrite() }
 
 // Explain says what an old folder lacks. It is empty for any other.
 func (k *Tracker) Explain() string {
@@ -88,7 +124,7 @@ func (k *Tracker) Explain() string {
 	switch {
 	case k.lacksCommits:
 		return fmt.Sprintf("commits that it once had, up to number %d: %s", k.mark.Commit, why)
-	case k.lacksWrite:
+	case k.LacksWrite():
 		return "tentative writes that it once had: " + why
 	}
 	return ""
@@ -103,30 +139,29 @@ func (k *Tracker) SeekCommits(shown bayou.CSN) {
 // GiveUpCommits ends the wait for commits that a forced election has gone on without.
 func (k *Tracker) GiveUpCommits() { k.lacksCommits = false }
 
-// SeekWrite ends the wait for the marked write if the log holds it. It also does if the replica has asked around.
-func (k *Tracker) SeekWrite(held func(bayou.Stream) uint64, askedAround bool) {
-	k.lacksWrite = k.lacksWrite && held(k.mark.Write.Stream) < k.mark.Write.Seq
-	if k.lacksWrite && askedAround {
-		k.lacksWrite, k.lost = false, k.mark.Write
+// SeekWrites ends the wait for the marked writes that the log holds, and for the rest too if the replica has asked around.
+func (k *Tracker) SeekWrites(held func(bayou.Stream) uint64, askedAround bool) {
+	k.sought = slices.DeleteFunc(k.sought, func(n bayou.Name) bool { return n.Seq <= held(n.Stream) })
+	if k.LacksWrite() && askedAround {
+		k.sought, k.lost = nil, k.sought
 	}
 }
 
-// Added notes the last of some writes that have gone into the tail's buffer.
+// Added notes the last of some writes of one stream that have gone into the tail's buffer.
 func (k *Tracker) Added(name bayou.Name, at store.SyncPoint) {
 	k.unsynced = append(k.unsynced, unsyncedWrite{name, at})
 }
 
 // Dropped notes that the folder is no longer to hold some streams' writes.
 func (k *Tracker) Dropped(upTo bayou.Vector) {
-	if w := k.folder.Write; w.Seq <= upTo[w.Stream] {
-		k.folder.Write = bayou.Name{}
-	}
+	k.folder.Forget(func(n bayou.Name) bool { return n.Seq <= upTo[n.Stream] })
 }
 
 // TailSynced notes the end of a flush of the tail.
-func (k *Tracker) TailSynced(upTo store.SyncPoint) {
+func (k *Tracker) TailSynced(upTo store.SyncPoint, committed func(bayou.Name) bool) {
+	k.folder.forgetEarlier(committed)
 	for ; len(k.unsynced) > 0 && k.unsynced[0].at <= upTo; k.unsynced = k.unsynced[1:] {
-		k.folder.Write = k.unsynced[0].name
+		k.folder.add(k.unsynced[0].name)
 	}
 }
 
@@ -148,8 +183,8 @@ func (k *Tracker) Mark() Mark { return k.mark }
 // LacksCommits reports whether the folder still falls short of the marked commit.
 func (k *Tracker) LacksCommits() bool { return k.lacksCommits }
 
-// LacksWrite reports whether the marked write is still sought. It may be wrong until the history has been read.
-func (k *Tracker) LacksWrite() bool { return k.lacksWrite }
+// LacksWrite reports whether a marked write is still sought. It may be wrong until the history has been read.
+func (k *Tracker) LacksWrite() bool { return len(k.sought) > 0 }
 
-// Lost returns the marked write if the search for it has been given up, and otherwise zero.
-func (k *Tracker) Lost() bayou.Name { return k.lost }
+// Lost returns the marked writes for which the search has been given up.
+func (k *Tracker) Lost() []bayou.Name { return k.lost }

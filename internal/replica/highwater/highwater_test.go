@@ -14,7 +14,7 @@ func TestMarkLeavesOutAWriteThatCameDuringTheSync(t *testing.T) {
 		t.Errorf("the mark moves to %+v before any sync", m)
 	}
 	k.Added(second, 2)
-	k.TailSynced(1)
+	k.TailSynced(1, func(bayou.Name) bool { return false })
 	if m := k.Advance(); m == nil || m.Write != first {
 		t.Errorf("the mark is %+v, want the first write", m)
 	}

@@ -40,7 +40,8 @@ const (
 	Resent   = "resent"    // see resender
 	Unhashed = "unhashed"  // at a voter; see seekHashes
 
-	Dispute    = "dispute" // while it calls nothing final
+	Dispute    = "dispute"   // while it calls nothing final
+	BorneOut   = "borne-out" // when a voter last wrote a carried file with this log
 	Succession = "succession"
 	Claiming   = "claiming" // at a voter that is to claim its key at the next start
 
