@@ -59,3 +59,22 @@ func TestColdVotersHearATruckThatStandsInACamp(t *testing.T) {
 		t.Errorf("it waits for %q", got)
 	}
 }
+
+// A snapshot may be from between a camp's enrolment and its first link.
+func TestColdVotersWaitForACampThatTheyHaveOnlyEnrolled(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\n")
+	m := n.hosts[0]
+	m.step(Enrolled{Key: certified(server), Site: server.Site})
+	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("other")}})})
+	n.run(5 * time.Second)
+	if got := n.awaitedAfter(m, true); !slices.Equal(got, []string{server.Site}) {
+		t.Fatalf("it waits for %q", got)
+	}
+	n.forceIfAdvised(m)
+	m.submit(new(Session), Submission{ID: "ada:2", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(server.Name)}})})
+	n.run(5 * time.Second)
+	if got := n.awaitedAfter(m, true); got != nil {
+		t.Errorf("after the revocation it waits for %q", got)
+	}
+}

@@ -201,16 +201,23 @@ func (h host) Sites() []commit.Site {
 // a server goes by its laptops. The given camps, which others name, may be newer than the census. The commit group knows its own offices.
 func (h host) liveSites(camps []string) map[string]bool {
 	byServers, live := map[string]bool{}, map[string]bool{}
-	for _, name := range camps {
-		live[name] = true
-	}
+	unseen := slices.DeleteFunc(slices.Clone(h.members.keys), func(k auth.Key) bool {
+		return k.Role != wire.Camp || h.db.revocations.Barred().Finally(k.Credential)
+	})
 	for e := range h.census.All {
 		stays := !hasLeft(e) && !h.db.revocations.Barred().Finally(e.Credential())
 		if e.Role == wire.Camp {
 			byServers[e.Site] = byServers[e.Site] || stays
+			unseen = slices.DeleteFunc(unseen, func(k auth.Key) bool { return k.Name == e.Name })
 		} else if e.Role == wire.Laptop && stays && !h.census.IsLone(e.Name) && !h.census.IsLone(e.Site) {
 			live[e.Site] = true
 		}
+	}
+	if len(unseen) > 0 { // a server has been enrolled here, and has yet to link
+		camps = slices.Concat(camps, h.members.succession.own.Camps)
+	}
+	for _, name := range camps {
+		live[name] = true
 	}
 	for _, m := range h.members.dir.All() {
 		if m.Role == wire.Voter {

@@ -36,7 +36,7 @@ type Succession struct {
 	Former     []string // the addresses of the last machines that it has replaced
 	MovedFrom  string   // while Record.Moved: the address at which it last counted
 	Record     commit.Record
-	Camps      []string // that it has had links to; a force must list them, whatever befalls the data folder
+	Camps      []string // that it has enrolled or had links to; a force must list them, whatever befalls the data folder
 	Serial     uint64   // counts the changes of Record and Camps, and so tells the later of the two copies
 
 	// Unproven is release 0.3.0's word for a voter in doubt. It is only read.
