@@ -101,7 +101,7 @@ func TestALaptopThatClaimsAnOfficesSitePutsNoServerThere(t *testing.T) {
 
 func TestAForceMustNameTheOfficeOfAReplacedMachineThatHasLaterCommits(t *testing.T) {
 	t.Parallel()
-	n := founded(t, "n1 voter north\n")
+	n := founded(t, "s1 voter south\n") // where its successor stands too, so that the office is heard
 	old := n.hosts[0]
 	backup := old.copied()
 	n.mustCommit(old, "lost:1")
@@ -111,5 +111,5 @@ func TestAForceMustNameTheOfficeOfAReplacedMachineThatHasLaterCommits(t *testing
 	n.start(successor)
 	n.start(old)
 	n.runRestarting(20 * time.Second)
-	n.mustRefuseForce(successor, "--give-up north")
+	n.mustRefuseForce(successor, "south: heard, and has shown results up to commit")
 }

@@ -183,7 +183,7 @@ func (h host) Sites() []commit.Site {
 	}
 	for _, l := range h.links.aside { // nothing is fetched from a replaced machine, so its later commits must be given up
 		if s := sites[l.Peer.Site]; l.Peer.Greeted() && l.ToVoter() && h.members.succession.outranked(l.Key.ID, l.generation) {
-			s.Ahead = max(s.Ahead, l.Peer.Status().Commit)
+			s.Ahead = max(s.Ahead, l.Session.Commit())
 			sites[l.Peer.Site] = s
 		}
 	}
