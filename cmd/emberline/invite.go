@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,8 +19,8 @@ type inviteCmd struct {
 	Role    string        `default:"laptop" enum:"laptop,lone,camp,voter" help:"laptop, lone, camp or voter. A lone replica is a site by itself, as on a truck with its own dish. All but laptops can be invited only where the cluster's authority is kept."`
 	From    string        `env:"-" placeholder:"FILE" help:"With --role lone, take the names from this CSV file or list, or from standard input for -."`
 	Site    string        `help:"The camp or office that it will be in. Default: this replica's."`
-	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless."`
-	Count   int           `default:"1" env:"-" help:"Enrol this many laptops with the one code. They are named NAME-1, NAME-2 and so on, leaving out names that are in use."`
+	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless. Or tokens have the name, and the machine is to share their bookings."`
+	Count   int           `default:"1" env:"-" help:"Enrol this many laptops with the one code. They are named NAME-1, NAME-2 and so on, leaving out names that have been used."`
 	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h, or 720h for a lone replica."`
 
 	peerAddress `group:"This replica's settings:"`
@@ -27,6 +28,8 @@ type inviteCmd struct {
 	Join        []string `hidden:""`
 	URL         []string `default:"http://127.0.0.1:7400" hidden:""`
 }
+
+const namesShownMax = 10
 
 func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	id, err := loadIdentity(c.Identity)
@@ -39,7 +42,16 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	}
 	known := sync.OnceValue(func() knownFleet { return c.askFleet(ctx, h) })
 	inviter := &enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
-	inviter.Live = func(name string) bool { return known().live[name] } // if the replica can't be asked, it will judge the code when it is used
+	inviter.Names = func() map[string]bool { return known().live } // if the replica can't be asked, it will judge the code when it is used
+	var withdrawn []string
+	inviter.Withdrawn = func(name string) { withdrawn = append(withdrawn, name) }
+	defer func() {
+		if names := sortedSet(withdrawn); len(names) > namesShownMax {
+			fmt.Fprintf(os.Stderr, "The earlier codes for %s and %d more no longer work.\n", strings.Join(names[:namesShownMax], ", "), len(names)-namesShownMax)
+		} else if len(names) > 0 {
+			fmt.Fprintf(os.Stderr, "The earlier codes for %s no longer work.\n", strings.Join(names, ", "))
+		}
+	}()
 	if c.Role == roleLone {
 		return c.inviteLone(inviter, known)
 	}
@@ -56,7 +68,10 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	if c.Role == trust.Laptop {
 		name = trust.NameAt(name, c.Site)
 	}
-	if known().lone[c.Site] {
+	if err := known().checkNoPerson(name, c.Replace); err != nil {
+		return exitError{exitInvalid, err}
+	}
+	if known().loneSites[strings.ToLower(c.Site)] {
 		return exitError{exitInvalid, fmt.Errorf("%s is a lone replica, and so a site by itself; let phones and laptops use its API, or choose another --site", c.Site)}
 	}
 	addr := c.advertised(c.Join)

@@ -24,6 +24,8 @@ type knownFleet struct {
 	err        error           // if it could not be asked
 	live, lone map[string]bool // by name, those that are not revoked
 	sites      map[string]bool // of camps and offices, in lower case
+	loneSites  map[string]bool // the other sites, likewise
+	people     map[string]bool // the names in tokens that were issued here and may work, unless a machine has had them
 	listed     map[string]bool // by name, all of which a voter has heard
 }
 
@@ -34,27 +36,44 @@ func (c *inviteCmd) askFleet(ctx context.Context, h home) knownFleet {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	f := knownFleet{live: map[string]bool{}, lone: map[string]bool{}, sites: map[string]bool{}, listed: map[string]bool{}}
+	f := knownFleet{live: map[string]bool{}, lone: map[string]bool{}, sites: map[string]bool{}, listed: map[string]bool{},
+		loneSites: map[string]bool{}, people: map[string]bool{trust.FirstTokenName: true}}
 	d, err := (&clientFlags{URL: c.URL}).open(h)
 	if err != nil {
-		return knownFleet{err: err}
+		f.err = err
+		return f
 	}
 	keys, errKeys := d.Keys(ctx)
+	revoked, _ := revokedAt(ctx, d) // without them, more names are refused
+	for _, token := range tokensIssuedAt(c.Identity).listTokens(revoked) {
+		if key, _ := enrol.Given(c.Identity, token.Name); token.mayWork() && key == (trust.KeyID{}) {
+			f.people[token.Name] = true
+		}
+	}
 	for _, k := range keys {
-		if !k.Revoked {
+		if delete(f.people, k.Name); !k.Revoked {
 			f.live[k.Name] = true
 		}
 	}
 	census, err := d.Replicas(ctx)
 	for _, r := range census.Replicas {
 		if f.listed[r.Name] = true; r.Lone {
-			f.live[r.Name], f.lone[r.Name] = true, true
+			f.live[r.Name], f.lone[r.Name], f.loneSites[strings.ToLower(r.Name)] = true, true, true
 		} else {
 			f.sites[strings.ToLower(r.Site)] = true
 		}
 	}
 	f.err = errors.Join(errKeys, err)
 	return f
+}
+
+// checkNoPerson refuses a name whose bookings the machine's crew would get, and whose tokens would be revoked with it.
+// A laptop may have the name of a crew of its own camp, since that is how they share their bookings.
+func (f knownFleet) checkNoPerson(name string, replaces bool) error {
+	if replaces || !f.people[name] || strings.Contains(name, "@") {
+		return nil
+	}
+	return fmt.Errorf("%s is the name in somebody's token; choose another, or invite with --replace if the machine is theirs", name)
 }
 
 // inviteLone prints one code, or for several names a table of them.
@@ -165,10 +184,11 @@ func (f knownFleet) admit(names []string, replaces bool) error {
 			faults = append(faults, fmt.Errorf("%s is enrolled already as %s; spell it so, or choose another name", name, spellings[strings.ToLower(name)]))
 		default:
 			count++
+			faults = append(faults, f.checkNoPerson(name, replaces))
 		}
 	}
-	if len(faults) > 0 {
-		return errors.Join(faults...)
+	if err := errors.Join(faults...); err != nil {
+		return err
 	}
 	if count > wire.MembersMax {
 		return fmt.Errorf("these would make %d, and %w", count, enrol.ErrFull)

@@ -24,12 +24,14 @@ func (c *joinCmd) Run(ctx context.Context, h home) error {
 	if err := c.check(h); err != nil {
 		return err
 	}
-	id, terms, err := enrol.Join(ctx, code)
+	id, terms, err := enrol.Join(ctx, code, c.Identity)
 	if err != nil {
 		return err
 	}
 	if err := c.furnish(h, id, terms); err != nil {
-		return fmt.Errorf("%w; the code is used up, so ask for another", err)
+		return fmt.Errorf("%w; mend that, and run the same command again", err)
+	} else if err := enrol.Joined(c.Identity); err != nil {
+		fmt.Fprintln(os.Stderr, "emberline: warning:", err)
 	}
 	role := id.Role
 	if trust.Lone(id.Name) == (trust.Subject{Name: id.Name, Role: id.Role, Site: terms.Site}) {

@@ -124,9 +124,17 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 		return nil
 	}
 	inviter := &enrol.Inviter{Dir: c.Identity, Identity: cfg.Identity, Peers: c.Join, Log: cfg.Log}
-	inviter.Live = func(name string) bool {
-		n := running()
-		return n != nil && n.Knows(name)
+	inviter.Names = func() map[string]bool {
+		if n := running(); n != nil {
+			return n.Names()
+		}
+		return nil
+	}
+	inviter.HasBookings = func(ctx context.Context, name string) (bool, error) {
+		if n := running(); n != nil {
+			return n.HasBookings(ctx, name)
+		}
+		return false, errors.New("it is starting")
 	}
 	inviter.Full = func() bool {
 		n := running()

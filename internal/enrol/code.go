@@ -5,7 +5,8 @@
 // holds that secret, the inviter's address and a pin of its key. The newcomer makes a key,
 // dials the inviter's peer port, checks the pin, and only then sends the secret and its
 // public key, signed. The inviter counts the use, deletes the file at the last, and answers with certificates, settings
-// and a token. spec/threats.md says what this does and doesn't protect.
+// and a token. It keeps that answer for a repeat (answers.go), and a name has one code at a time (withdraw.go).
+// spec/threats.md says what this does and doesn't protect.
 package enrol
 
 import (

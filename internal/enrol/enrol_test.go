@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
@@ -36,12 +37,15 @@ type office struct {
 
 func newOffice(t *testing.T) *office {
 	authority := must(trust.NewAuthority())
-	o := &office{Inviter: &Inviter{
-		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
-		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
-	}}
-	o.Live, o.Enrolled = func(string) bool { return false }, func(trust.Holder) {}
-	must(0, authority.Save(o.Dir))
+	dir := t.TempDir()
+	must(0, authority.Save(dir))
+	return serving(t, dir, must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})))
+}
+
+func serving(t *testing.T, dir string, id *trust.Identity) *office {
+	o := &office{Inviter: &Inviter{Dir: dir, Identity: id, Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler)}}
+	o.Names, o.Enrolled = func() map[string]bool { return nil }, func(trust.Holder) {}
+	o.HasBookings = func(context.Context, string) (bool, error) { return false, nil }
 
 	transport := peer.NewTransport(o.Identity, peer.Options{})
 	transport.Admit(&peer.Guests{Protocol: Protocol, Serve: o.Serve})
@@ -69,7 +73,7 @@ func (o *office) invite(name, role string) Code {
 
 func wantRefusal(t *testing.T, code Code, why string) {
 	t.Helper()
-	if _, _, err := Join(t.Context(), code); err == nil || !strings.Contains(err.Error(), why) {
+	if _, _, err := Join(t.Context(), code, t.TempDir()); err == nil || !strings.Contains(err.Error(), why) {
 		t.Errorf("Join gives %v, want %q", err, why)
 	}
 }
@@ -77,7 +81,7 @@ func wantRefusal(t *testing.T, code Code, why string) {
 func TestJoinOutlastsAnInviterThatStartsOver(t *testing.T) {
 	o := newOffice(t)
 	o.drops.Store(2)
-	if _, _, err := Join(t.Context(), o.invite("h7@office", trust.Laptop)); err != nil {
+	if _, _, err := Join(t.Context(), o.invite("h7@office", trust.Laptop), t.TempDir()); err != nil {
 		t.Error(err)
 	}
 }
@@ -89,7 +93,7 @@ func TestCodeWorksOnceHoweverManyRace(t *testing.T) {
 	var racers sync.WaitGroup
 	for range 20 {
 		racers.Go(func() {
-			if _, _, err := Join(t.Context(), code); err == nil {
+			if _, _, err := Join(t.Context(), code, t.TempDir()); err == nil {
 				joined.Add(1)
 			}
 		})
@@ -106,7 +110,7 @@ func TestANameStaysTakenWhenTheDataFolderIsLost(t *testing.T) {
 	o.Revoked = func(trust.KeyID) bool { return false }
 	offer := Offer{Subject: trust.Subject{Name: "e@office", Role: trust.Laptop, Site: "office"}, Count: 2}
 	for _, want := range []string{"e-1@office", "e-2@office"} {
-		if id, _, err := Join(t.Context(), must(o.Invite(offer, o.addr, time.Hour))); err != nil || id.Name != want {
+		if id, _, err := Join(t.Context(), must(o.Invite(offer, o.addr, time.Hour)), t.TempDir()); err != nil || id.Name != want {
 			t.Fatalf("the laptop is not %s: %v", want, err)
 		}
 	}
@@ -114,14 +118,14 @@ func TestANameStaysTakenWhenTheDataFolderIsLost(t *testing.T) {
 
 func TestCodeEnrolsItsCountHoweverManyRace(t *testing.T) {
 	o := newOffice(t)
-	o.Live = func(name string) bool { return name == "e-2@office" }
+	o.Names = func() map[string]bool { return map[string]bool{"e-2@office": true} }
 	offer := Offer{Subject: trust.Subject{Name: "e@office", Role: trust.Laptop, Site: "office"}, Count: 3}
 	code := must(o.Invite(offer, o.addr, time.Hour))
 	names := make([]string, 20)
 	var racers sync.WaitGroup
 	for i := range names {
 		racers.Go(func() {
-			if id, _, err := Join(t.Context(), code); err == nil {
+			if id, _, err := Join(t.Context(), code, t.TempDir()); err == nil {
 				names[i] = id.Name
 			}
 		})
@@ -147,7 +151,7 @@ func TestBadCodes(t *testing.T) {
 	wantRefusal(t, guessed, "never issued")
 	diverted.addr = newOffice(t).addr
 	wantRefusal(t, diverted, "not the replica that made the code")
-	if _, _, err := Join(t.Context(), code); err != nil {
+	if _, _, err := Join(t.Context(), code, t.TempDir()); err != nil {
 		t.Errorf("the attempts spoiled the real code: %v", err)
 	}
 
@@ -225,7 +229,7 @@ func TestAFleetsCodesOutlastAFullClusterAndAnAbsentAuthority(t *testing.T) {
 	must(0, os.Rename(authority, authority+".away"))
 	wantRefusal(t, codes[1], "authority is not at the inviter")
 	must(0, os.Rename(authority+".away", authority))
-	id, terms, err := Join(t.Context(), codes[1])
+	id, terms, err := Join(t.Context(), codes[1], t.TempDir())
 	if err != nil || id.Name != "t2" || id.Role != trust.Laptop || terms.Site != "t2" {
 		t.Errorf("it has joined as %+v at %q: %v", id, terms.Site, err)
 	}

@@ -1,6 +1,8 @@
 package enrol
 
 import (
+	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -38,17 +40,21 @@ type Inviter struct {
 	Dir      string // the identity's folder
 	Identity *trust.Identity
 	Voters   []string // the names in the commit group, if this replica is in it
-	// Live reports whether a replica that is not revoked is known to have a name.
-	Live func(name string) bool
+	// Names returns those that replicas are known to have or to have had. Each says whether one that is not revoked has it.
+	Names     func() map[string]bool
+	Withdrawn func(name string) // is told of each code that another has ended
 
 	// The rest is for Serve.
-	Revoked  func(trust.KeyID) bool
-	Full     func() bool // the cluster keeps track of no more replicas
-	Enrolled func(trust.Holder)
-	Peers    []string // addresses to pass on, for when this replica is away
-	Log      *slog.Logger
+	HasBookings func(ctx context.Context, name string) (bool, error)
+	Revoked     func(trust.KeyID) bool
+	Full        func() bool // the cluster keeps track of no more replicas
+	Enrolled    func(trust.Holder)
+	Peers       []string // addresses to pass on, for when this replica is away
+	Log         *slog.Logger
 
-	mu sync.Mutex // one redemption at a time
+	mu     sync.Mutex               // one redemption or invitation at a time
+	live   func() map[string]string // for its duration; see lock
+	listed map[string]Offer         // by path, those of the invitations and answers
 }
 
 // CountMax is the most laptops that one code may enrol.
@@ -90,8 +96,9 @@ const (
 	savedAtOnce      = 64 // each waits for the disk twice
 )
 
-// InviteAll is Invite for many. It makes all of the codes or none.
+// InviteAll is Invite for many. It makes all of the codes or none, and withdraws the earlier ones of their names.
 func (in *Inviter) InviteAll(offers []Offer, addr string, life time.Duration) ([]Code, error) {
+	defer in.lock()()
 	authority, err := in.Identity.Authority(in.Dir)
 	if err != nil {
 		return nil, err
@@ -115,7 +122,10 @@ func (in *Inviter) InviteAll(offers []Offer, addr string, life time.Duration) ([
 	if refusals != nil {
 		return nil, errors.Join(refusals...)
 	}
-	in.sweep()
+	rivals, err := in.rivals(offers...)
+	if err != nil {
+		return nil, err
+	}
 	codes, now := make([]Code, len(offers)), time.Now()
 	var saving errgroup.Group
 	saving.SetLimit(savedAtOnce)
@@ -129,7 +139,7 @@ func (in *Inviter) InviteAll(offers []Offer, addr string, life time.Duration) ([
 	if err := saving.Wait(); err != nil {
 		return nil, err // nobody has the secrets of those that were saved
 	}
-	return codes, nil
+	return codes, in.withdraw(rivals)
 }
 
 func (in *Inviter) checkOffer(authority *trust.Authority, o Offer) error {
@@ -174,26 +184,17 @@ func Taken(name string) error {
 
 // checkVacant is asked again when a code is used, since the name may have been taken meanwhile.
 func (in *Inviter) checkVacant(name string, replaces bool) error {
-	if !replaces && in.isTaken(name) {
-		return Taken(name)
+	if replaces || !in.isTaken(name) {
+		return nil
+	} else if spelt := in.live()[strings.ToLower(name)]; spelt != "" && spelt != name {
+		return fmt.Errorf("%s is enrolled already as %s; choose another name", name, spelt)
 	}
-	return nil
+	return Taken(name)
 }
 
 func (in *Inviter) pathOf(s secret) string {
 	sum := sha256.Sum256(s[:])
 	return filepath.Join(in.Dir, invitationsDir, hex.EncodeToString(sum[:]))
-}
-
-// sweep deletes the invitations that nobody came for. It is only tidying, so errors pass.
-func (in *Inviter) sweep() {
-	dir := filepath.Join(in.Dir, invitationsDir)
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > LoneLifeMax+LifeMax {
-			_ = os.Remove(filepath.Join(dir, entry.Name()))
-		}
-	}
 }
 
 // Serve answers one newcomer, who may be anybody. The caller bounds the time.
@@ -217,8 +218,31 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
+	defer in.lock()()
+	w, err := in.loadAnswer(s, key)
+	if errors.Is(err, fs.ErrNotExist) {
+		w, err = in.certify(s, key)
+	}
+	if err != nil {
+		return welcome{}, err
+	}
+	newcomer, err := in.Identity.HolderOf(slices.Concat(w.Chain[:len(w.Chain)-1]...))
+	if err != nil {
+		return welcome{}, err
+	} else if in.Revoked != nil && in.Revoked(newcomer.KeyID()) {
+		return welcome{}, errors.New("the key that this code enrolled has been revoked; ask for another")
+	}
+	// A repeat does this again, since a crash may have come first.
+	if err := errors.Join(in.noteGiven(newcomer), trust.NoteIssued(in.Dir, w.Token)); err != nil {
+		return welcome{}, err
+	}
+	in.Enrolled(newcomer)
+	in.Log.Info("enrolled a replica", "name", newcomer.Name, "key", newcomer.KeyID(), "role", newcomer.Role, "site", w.Site)
+	return w, nil
+}
+
+// certify uses a code, and saves its answer.
+func (in *Inviter) certify(s secret, key ed25519.PublicKey) (welcome, error) {
 	inv, err := in.takeInvitation(s)
 	if err != nil {
 		return welcome{}, err
@@ -244,16 +268,17 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if w.Token, err = authority.Token(subject.Name, trust.Crew, time.Time{}); err != nil {
 		return welcome{}, err
 	}
-	newcomer, err := in.Identity.HolderOf(slices.Concat(w.Chain[:len(w.Chain)-1]...))
+	if subject.Role != trust.Laptop {
+		w.Laptops = in.laptopsOf(subject.Site)
+	}
+	rivals, err := in.rivals(Offer{Subject: subject})
+	if err == nil {
+		err = in.withdraw(rivals)
+	}
 	if err != nil {
 		return welcome{}, err
 	}
-	if err := errors.Join(in.noteGiven(newcomer), trust.NoteIssued(in.Dir, w.Token)); err != nil {
-		return welcome{}, err
-	}
-	in.Enrolled(newcomer)
-	in.Log.Info("enrolled a replica", "name", subject.Name, "key", newcomer.KeyID(), "role", subject.Role, "site", subject.Site)
-	return w, nil
+	return w, in.saveAnswer(s, key, subject, w)
 }
 
 // takeInvitation counts a use before anything is given for it, so that a crash can waste a use
@@ -261,7 +286,7 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
 	data, err := os.ReadFile(in.pathOf(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return inv, errors.New("this code has been used up, or was never issued; ask for another")
+		return inv, errors.New("this code has been used up, or a later one has withdrawn it, or it was never issued; ask for another")
 	}
 	if err := errors.Join(err, json.Unmarshal(data, &inv)); err != nil {
 		return inv, err
@@ -283,9 +308,10 @@ func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
 	if authority, err := in.Identity.Authority(in.Dir); inv.Subject.IsLone() && (err != nil || authority.MayEnrol(inv.Subject) != nil) {
 		return inv, errors.New("the cluster's authority is not at the inviter just now; the code is still good")
 	}
-	inv.Used++
-	for inv.Number++; inv.Count > 1 && in.isTaken(inv.numbered(inv.Number).Name); {
-		inv.Number++
+	if inv.Used++; inv.Count > 1 {
+		if inv.Number, err = in.nextNumber(inv); err != nil {
+			return inv, fmt.Errorf("the inviter can't yet say which names are in use: %w; the code is still good, and one without --count works now", err)
+		}
 	}
 	if inv.Used < inv.Count {
 		return inv, in.save(s, inv)

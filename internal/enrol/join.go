@@ -3,11 +3,16 @@ package enrol
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -56,6 +61,7 @@ func (r *request) open() (secret, ed25519.PublicKey, error) {
 type welcome struct {
 	Refusal string
 	Chain   [][]byte
+	Laptops []string `json:",omitempty"` // for a server: the names that its site has had
 	Terms
 }
 
@@ -66,9 +72,28 @@ type Terms struct {
 	Token string   // for the machine's user
 }
 
-// Join redeems a code. The new identity's key never leaves this machine.
-func Join(ctx context.Context, code Code) (*trust.Identity, Terms, error) {
-	_, key, err := ed25519.GenerateKey(nil)
+// seedFile lies in the identity's folder from the first try to join until the identity does.
+const seedFile = "joining"
+
+// keyFor returns the same key each time that a folder tries the same code, and another for any other code.
+func keyFor(dir string, code Code) (ed25519.PrivateKey, error) {
+	path := filepath.Join(dir, seedFile)
+	seed, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(seed) != ed25519.SeedSize {
+		seed = make([]byte, ed25519.SeedSize)
+		rand.Read(seed)
+		err = trust.WriteSecret(path, seed)
+	}
+	sum := sha256.Sum256(slices.Concat(seed, code.secret[:]))
+	return ed25519.NewKeyFromSeed(sum[:]), err
+}
+
+// Joined is to be called once the identity that Join gave is saved in dir.
+func Joined(dir string) error { return take(filepath.Join(dir, seedFile)) }
+
+// Join redeems a code for the identity's folder dir. It can be repeated until Joined. The new key never leaves this machine.
+func Join(ctx context.Context, code Code, dir string) (*trust.Identity, Terms, error) {
+	key, err := keyFor(dir, code)
 	if err != nil {
 		return nil, Terms{}, err
 	}
@@ -84,6 +109,9 @@ func Join(ctx context.Context, code Code) (*trust.Identity, Terms, error) {
 		return nil, Terms{}, fmt.Errorf("%s refused: %s", code.addr, w.Refusal)
 	}
 	id, err := trust.NewIdentity(key, w.Chain)
+	if err == nil {
+		err = noteLaptops(dir, w.Laptops)
+	}
 	w.Peers = slices.Insert(w.Peers, 0, code.addr)
 	return id, w.Terms, err
 }
@@ -108,7 +136,7 @@ func exchange(ctx context.Context, code Code, req request) (w welcome, err error
 		err = json.NewDecoder(io.LimitReader(conn, welcomeBytesMax)).Decode(&w)
 	}
 	if err != nil {
-		return w, fmt.Errorf("no answer from %s, and the code may be used up: %w", code.addr, err)
+		return w, fmt.Errorf("no answer from %s: %w; run the same command again", code.addr, err)
 	}
 	return w, nil
 }

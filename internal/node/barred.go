@@ -1,10 +1,14 @@
 package node
 
 import (
-	"slices"
+	"context"
 
 	"emberline/internal/auth"
 	"emberline/internal/replica"
+	"emberline/internal/schema"
+	"emberline/internal/session"
+	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -18,9 +22,19 @@ func (n *Node) Keys() (keys []replica.KeyStatus) {
 	return keys
 }
 
-// Knows reports whether a replica has this name, and is not known to be revoked.
-func (n *Node) Knows(name string) bool {
-	return slices.ContainsFunc(n.Keys(), func(k replica.KeyStatus) bool { return k.Name == name && !k.Revoked })
+// Names returns those of all the replicas that this one has heard of. Each says whether one that is not revoked has it.
+func (n *Node) Names() (names map[string]bool) {
+	n.shell.Load().look(func(r replica.Reporter) { names = r.Names() })
+	return names
+}
+
+// HasBookings reports whether a name owns any.
+func (n *Node) HasBookings(ctx context.Context, name string) (has bool, err error) {
+	err = n.Read(ctx, new(session.Session), replica.Tentative, func(view state.Reader) {
+		page, _ := view.Bookings(state.Filter{Labels: schema.Labels{Owner: name}, Window: schema.Window{End: schema.MinuteMax}}, paging.Cursor{}, 1)
+		has = len(page) > 0
+	})
+	return has, err
 }
 
 // Members counts the replicas that this one keeps track of, or has enrolled and not seen since.

@@ -319,7 +319,7 @@ func TestLostLaptopTurnsUpAgain(t *testing.T) {
 	office.refuses("enrolled already", "invite", "h7")
 	early := office.run("invite", "h8")
 	office.enrols("h8")
-	newComputer(t).refuses("enrolled already", "join", early)
+	newComputer(t).refuses("withdrawn", "join", early)
 
 	office.run("revoke", "replica", laptop.key(), "--wait")
 	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
@@ -410,7 +410,7 @@ func TestAServerThatHasReplacedAnotherRevokesNoLaptopByName(t *testing.T) {
 	for n, how := range [][]string{{"server", "--replace"}, {"spare"}} {
 		successor := office.enrols(append(how, "--role", "camp", "--site", "ridge")...)
 		name := fmt.Sprint("e4", n+1)
-		replacement := successor.enrols(name)
+		replacement := successor.enrols(name, "--replace")
 		replacement.commits(bookTender(name + ":2"))
 		successor.refuses("can't rule out", "revoke", "replica", name, "--token", office.token())
 	}

@@ -105,6 +105,9 @@ func (k *keeper) HearLaptops(names wire.Census) {
 	}
 }
 
+// NamedLaptops returns what a voter has last named.
+func (k *keeper) NamedLaptops() wire.Census { return k.book.Laptops }
+
 func (k *keeper) lendsTo(l *Link) bool {
 	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return m.Credential() == l.Key.Credential })
 }
