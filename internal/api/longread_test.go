@@ -27,7 +27,7 @@ func TestWritesCommitInTheMiddleOfALongReadWhichDoesNotSeeThem(t *testing.T) {
 		var written chan struct{}
 		calls, counts, gaveUp := 0, map[int]bool{}, false
 		err := s.server.Node.Read(ctx, new(session.Session), view, func(r state.Reader) {
-			if calls++; calls == 2 { // the first is cut short
+			if calls++; calls == 3 { // the first two are cut short
 				written = make(chan struct{})
 				go func() {
 					defer close(written)
@@ -44,7 +44,7 @@ func TestWritesCommitInTheMiddleOfALongReadWhichDoesNotSeeThem(t *testing.T) {
 				counts[len(page)] = true
 			}
 		})
-		same(t, []any{err, calls, gaveUp, counts}, []any{nil, 2, false, map[int]bool{2 + i: true}})
+		same(t, []any{err, calls, gaveUp, counts}, []any{nil, 3, false, map[int]bool{2 + i: true}})
 	}
 }
 

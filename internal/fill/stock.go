@@ -128,9 +128,11 @@ func (s *Stock) takeUnit(view state.Reader, r schema.Resource) {
 		return
 	}
 	u := &unit{Resource: r, pool: p, limits: view.LimitsOn(nil, r.ID)}
-	for _, c := range view.Claims(r.ID, p.span, math.MaxInt) {
-		if u.busy = append(u.busy, c.Window); s.ranked {
-			u.claims = append(u.claims, claim{c, view.IncidentOf(c.Booking).Standing()})
+	if u.busy = view.Booked(nil, r.ID, p.span, "", nil); s.ranked {
+		claims := view.Claims(r.ID, p.span, math.MaxInt)
+		u.claims = make([]claim, len(claims))
+		for i, visit := range view.Visits(r.ID, p.span) {
+			u.claims[i] = claim{claims[i], visit.Incident.Standing()}
 		}
 	}
 	if len(u.limits) > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 
 	"emberline/internal/replica"
@@ -14,14 +15,16 @@ import (
 //
 //  1. No turn of a read at the lock does much more than state.TurnWork. A read that needs more is done again on a snapshot,
 //     in slices. So a write waits for a few slices at most, and a list still shows one state.
-//  2. A request whose turns have added up to more than that needs one of a few places to go on, and keeps it until it
+//  2. A read gets a tenth of that at once. Beyond it, reads take turns at asking for the lock, so a write waits behind one
+//     such turn however many lists arrive together.
+//  3. A request whose turns have added up to more than state.TurnWork needs one of a few places to go on, and keeps it until it
 //     has its answer. That bounds the memory and the processors of all long reads together.
-//  3. The queue for those places is bounded, and a request leaves it, or its place, as soon as its client has gone.
+//  4. The queue for those places is bounded, and a request leaves it, or its place, as soon as its client has gone.
 //
 // journal/one-budget-for-reads.md has the reasons and the figures.
 
 const (
-	sliceWork = state.TurnWork / 3
+	smallWork, sliceWork = state.TurnWork / 10, state.TurnWork / 6
 	// LongReadsMax bounds the snapshots too, each of which makes the commits after it copy what they change.
 	LongReadsMax = 2
 	// QueuedReadsMax is how many more may wait.
@@ -35,6 +38,7 @@ var ErrBusy = errors.New("too many long lists are being read here")
 type readQueue struct {
 	places chan struct{} // has an item for each that is taken
 	length atomic.Int64
+	door   sync.Mutex // is held for each turn of a request that has done more than smallWork
 }
 
 // A Budget is that of one request's reads, which follow each other. A read without one is the replica's own, and needs no place.
@@ -94,6 +98,15 @@ func (b *Budget) goOn() error {
 	return b.client.Err()
 }
 
+// takeTurn runs f under the lock, for a request.
+func (b *Budget) takeTurn(sh *shell, f func()) {
+	if b.queue != nil && b.spent > smallWork {
+		b.queue.door.Lock()
+		defer b.queue.door.Unlock()
+	}
+	sh.forClient(f)
+}
+
 // turn repeats a call while the replica is behind its session, as whenCaughtUp does, and charges it to the request.
 func (sh *shell) turn(ctx context.Context, call replica.Call) error {
 	b := budgetOf(ctx)
@@ -111,14 +124,16 @@ type opener func(*replica.Service) (state.Reader, func(state.Reader), error)
 
 func (n *Node) read(ctx context.Context, open opener) error {
 	return n.acrossShells(ctx, func(sh *shell) error {
-		var done bool
-		err := sh.turn(ctx, func(sv *replica.Service) error {
-			view, read, err := open(sv)
-			done = err == nil && sv.Briefly(view, read)
-			return err
-		})
-		if done || err != nil {
-			return err
+		for _, work := range [...]int{smallWork, state.TurnWork - smallWork} {
+			var done bool
+			err := sh.turn(ctx, func(sv *replica.Service) error {
+				view, read, err := open(sv)
+				done = err == nil && sv.Within(work, view, read)
+				return err
+			})
+			if done || err != nil {
+				return err
+			}
 		}
 		return sh.readInSlices(ctx, open)
 	})
@@ -140,7 +155,9 @@ func (sh *shell) readInSlices(ctx context.Context, open opener) error {
 	defer sh.mu.do(stop)
 	for b, more := budgetOf(ctx), true; more && err == nil; {
 		if err = b.goOn(); err == nil {
-			err = sh.call(func(*replica.Service) error { _, more = slice(); return nil })
+			b.takeTurn(sh, func() {
+				err = sh.stepLocked(replica.Call(func(*replica.Service) error { _, more = slice(); return nil })).Err
+			})
 		}
 	}
 	return err

@@ -29,7 +29,7 @@ func (n *Node) ReadInTurns(ctx context.Context, s *session.Session, view replica
 		err = n.acrossShells(ctx, func(sh *shell) error {
 			return sh.whenCaughtUp(ctx, func(sv *replica.Service) error {
 				r, err := sv.Read(s, view)
-				done = err == nil && sv.Briefly(r, read)
+				done = err == nil && sv.Within(state.TurnWork, r, read)
 				return err
 			})
 		})

@@ -116,7 +116,7 @@ func (g Glance) at(sv *replica.Service, r *replica.Result) {
 		view = replica.Committed
 	}
 	if reader, err := sv.Read(new(session.Session), view); err == nil {
-		sv.Briefly(reader, func(view state.Reader) { g(view, r) })
+		sv.Within(state.TurnWork, reader, func(view state.Reader) { g(view, r) })
 	}
 }
 

@@ -14,7 +14,7 @@ func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) erro
 	_, client := in.(replica.Call)
 	locked := sh.mu.do
 	if client {
-		locked = sh.forClient
+		locked = func(f func()) { budgetOf(ctx).takeTurn(sh, f) }
 	}
 	for came := time.Now(); ; {
 		var next <-chan struct{}

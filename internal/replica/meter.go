@@ -34,9 +34,9 @@ func (sv *Service) Metered(view state.Reader, read func(state.Reader), goOn func
 	return true
 }
 
-// Briefly is Metered for one turn's work.
-func (sv *Service) Briefly(view state.Reader, read func(state.Reader)) (done bool) {
-	end := sv.readWork + state.TurnWork
+// Within is Metered for a read that may do so much work.
+func (sv *Service) Within(work int, view state.Reader, read func(state.Reader)) (done bool) {
+	end := sv.readWork + work
 	return sv.Metered(view, read, func(int) bool { return sv.readWork <= end })
 }
 

@@ -41,7 +41,7 @@ func (o *Overlay) noteDeed(c *change) {
 	if c.Outcome != schema.Booked && c.Outcome != schema.Applied {
 		return
 	}
-	v := o.version(c.key) // this step has made it, so Undo needs no copy
+	v := o.versions.change(c.key) // this step has made it, so Undo needs no copy
 	switch {
 	case v == nil:
 		return

@@ -12,11 +12,6 @@ import (
 // extrasInBase are those that a base has among its records. Earlier releases read them.
 var extrasInBase = [...]ledger.PartKind{ledger.Orders, ledger.Acknowledged, ledger.Reaches, ledger.Requests, ledger.Reports}
 
-type extraKey struct {
-	kind ledger.PartKind
-	ids.Key
-}
-
 func (t *Tables) extra(kind ledger.PartKind, k ids.Key) string { return t.ledger.Part(k, kind) }
 
 func (t *Tables) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
@@ -26,7 +21,7 @@ func (t *Tables) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
 
 func (o *Overlay) extra(kind ledger.PartKind, k ids.Key) string {
 	o.reads.Key(k)
-	if row, ok := o.extras[extraKey{kind, k}]; ok {
+	if row, ok := o.extras.get(extraKey{kind, k}); ok {
 		return row
 	}
 	return o.base.extra(kind, k)
@@ -35,7 +30,7 @@ func (o *Overlay) extra(kind ledger.PartKind, k ids.Key) string {
 func (o *Overlay) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
 	text := string(row)
 	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
-	setUndoably(o, &o.extras, extraKey{kind, k}, text)
+	o.extras.set(o, extraKey{kind, k}, text)
 }
 
 // setUndoably sets a value in one of an overlay's maps, which may be nil.

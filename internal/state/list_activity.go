@@ -35,7 +35,7 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 	x := o.labelIndex(names.ByOwner)
 	sums := make([]uint64, x.groups())
 	for v := range o.versions.all {
-		if !v.HasRow() {
+		if o.spend(1); !v.HasRow() {
 			continue
 		}
 		sum, last := mix(uint64(v.key)<<32|uint64(v.Version), uint64(v.Status)<<32|uint64(v.Bits&(ledger.Tentative|ledger.Touched))), v.key
@@ -50,8 +50,9 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 		}
 		sums[x.groupOf(v.Owner).number] += sum
 	}
-	for _, p := range o.board {
+	for p := range o.board.values {
 		for h := range p.heads {
+			o.spend(2)
 			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(h.row)+p.touched, uint64(p.Key))
 		}
 	}

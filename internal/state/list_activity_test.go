@@ -1,10 +1,13 @@
 package state
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 
 	"emberline/internal/expect"
 	"emberline/internal/schema"
+	"emberline/internal/state/paging"
 )
 
 func TestActivityLooksOnlyAtTheServiceWindowsThatHaveChanged(t *testing.T) {
@@ -27,4 +30,26 @@ func TestActivityLooksOnlyAtTheServiceWindowsThatHaveChanged(t *testing.T) {
 	expect.Equal(t, "an outage beside the booking concerns it", last.Outages[0], false)
 	outage(30)
 	expect.Equal(t, "an outage during the booking concerns it", s.Activity(ana, last).Outages[0], true)
+}
+
+func TestASnapshotOfABacklogSharesMostOfIt(t *testing.T) {
+	const backlog = 20_000
+	o := withTheBooking(t).Overlay()
+	for n := range backlog {
+		id := fmt.Sprint("t:", n)
+		o.Apply(2, uint64(n+1), id, resultOf(book(slotOf("T", schema.Minute(60*(n+1)))), noticeOf(id, schema.Moved)))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	snapshot := o.Snapshot()
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / backlog; each > 40 {
+		t.Errorf("it has copied %d bytes for each write", each)
+	}
+	o.Undo(10)
+	o.Apply(3, 1, "other:1", resultOf(edit("t:5")))
+	all := Filter{Window: schema.Window{End: schema.MinuteMax}}
+	page, _ := snapshot.Bookings(all, paging.Cursor{}, 2*backlog)
+	expect.Equal(t, "its bookings", len(page), backlog+1)
+	expect.Equal(t, "its changes", snapshot.Changes(all, 0, paging.Cursor{}, 0).Counts[schema.Moved], backlog)
 }

@@ -196,7 +196,7 @@ func (v *view) eachStranded(owners selection, within schema.Window, f func(k ids
 	for n, w := range v.downtimes() {
 		claims = v.meteredClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
-			if v.spend(workPerRow); !c.Overlaps(within) {
+			if v.spend(2 * workPerRow); !c.Overlaps(within) {
 				continue
 			}
 			// A booking is met more than once if it has several slots, or its slot is in several downtimes.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"iter"
-	"maps"
 	"math"
 
 	"emberline/internal/schema"
@@ -44,7 +43,7 @@ func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[ids.Key, ledge
 func (v *view) postings(yield func(posting) bool) {
 	if o, overlaid := v.rows.(*Overlay); overlaid {
 		for p := range o.base.ownPostings() {
-			if _, hidden := o.board[p.Key]; !hidden && !yield(p) {
+			if _, hidden := o.posted(p.Key); !hidden && !yield(p) {
 				return
 			}
 		}
@@ -115,7 +114,7 @@ func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[ids.Key, ledger
 	}
 }
 
-func (o *Overlay) ownPostings() iter.Seq[posting] { return maps.Values(o.board) }
+func (o *Overlay) ownPostings() iter.Seq[posting] { return o.board.values }
 
 func (o *Overlay) ownSlots() iter.Seq2[fleet.Number, schema.Window] {
 	return func(yield func(fleet.Number, schema.Window) bool) {

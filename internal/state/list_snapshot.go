@@ -84,16 +84,16 @@ type snapshotSource struct {
 	begun  listIndex
 }
 
-// Snapshot implements Reader. It copies the tentative rows, since an overlay changes those in place.
+// Snapshot implements Reader. It shares most tentative rows until the overlay changes them, and copies the rest.
 func (o *Overlay) Snapshot() Reader {
 	t := o.base.snapshot()
 	s := t.Overlay()
-	s.versions, s.calendars = o.versions.clone(), make([]*ownCalendar, len(o.calendars))
+	s.versions, s.calendars = o.versions.fork(), make([]*ownCalendar, len(o.calendars))
 	for _, n := range o.used {
 		s.calendars[n] = &ownCalendar{o.calendars[n].Fork(), o.calendars[n].hides}
 	}
 	s.granted, s.shortages = slices.Clone(o.granted), slices.Clone(o.shortages)
-	s.board, s.extras, s.passed = maps.Clone(o.board), maps.Clone(o.extras), maps.Clone(o.passed)
+	s.board, s.extras, s.passed = o.board.fork(), o.extras.fork(), maps.Clone(o.passed)
 	s.unshown, s.turnedAway, s.undecided = maps.Clone(o.unshown), maps.Clone(o.turnedAway), maps.Clone(o.undecided)
 	s.holds, s.windows, s.forecast = o.holds.cloneOver(&t.holds), o.windows.cloneOver(&t.windows), o.forecast.clone()
 	s.sum, s.indexed, s.register = o.sum, o.indexed, o.register

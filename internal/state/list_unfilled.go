@@ -102,7 +102,6 @@ func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[
 	if used[register.PriorityMax] = true; !slices.Contains(used[:register.PriorityMax], true) && began%register.PriorityMax == 0 {
 		return s.inOrder(after)
 	}
-	standings := map[names.Owner]uint8{}
 	return func(yield func(paging.Ranked[*shortageSummary]) bool) {
 		for half := after.Rank &^ (routine - 1); half <= routine; half, began = half+routine, 0 {
 			for standing := began; standing <= register.PriorityMax; standing, after = standing+1, (paging.Cursor{}) {
@@ -113,11 +112,7 @@ func (s *unfilledSearch) byPriority(after paging.Cursor) iter.Seq[paging.Ranked[
 					if w.Rank >= half+routine {
 						break
 					}
-					has, known := standings[w.Item.owner]
-					if !known {
-						has = s.incidentOf(w.Item.owner).Standing()
-						standings[w.Item.owner] = has
-					}
+					has := s.incidentOf(w.Item.owner).Standing()
 					if w.Rank |= uint64(standing+1) % (register.PriorityMax + 1) << priorityShift; has == standing && !yield(w) {
 						return
 					}

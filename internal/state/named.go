@@ -11,6 +11,8 @@ type namedRows[T any] struct {
 	own   map[string]*T
 	below *namedRows[T]
 	count int
+	// shared is set while a fork may have the same map. There may be a service window for every unit and night.
+	shared bool
 }
 
 func (t *namedRows[T]) get(id string) *T {
@@ -32,7 +34,10 @@ func (t *namedRows[T]) set(id string, row *T) (undo func()) {
 	}
 	if t.own == nil {
 		t.own = map[string]*T{}
+	} else if t.shared {
+		t.own = maps.Clone(t.own)
 	}
+	t.shared = false
 	if t.own[id] = row; row == nil && t.below == nil {
 		delete(t.own, id)
 	}
@@ -57,7 +62,8 @@ func (t *namedRows[T]) all() (rows []*T) {
 func (t *namedRows[T]) clone() namedRows[T] { return t.cloneOver(nil) }
 
 func (t *namedRows[T]) cloneOver(below *namedRows[T]) namedRows[T] {
-	return namedRows[T]{own: maps.Clone(t.own), below: below, count: t.count}
+	t.shared = true
+	return namedRows[T]{own: t.own, below: below, count: t.count, shared: true}
 }
 
 func (t *namedRows[T]) overlay() namedRows[T] { return namedRows[T]{below: t, count: t.count} }

@@ -110,18 +110,22 @@ func (o *Overlay) setNotices(p posting, _, _ string, ownerBit uint64) {
 
 func (o *Overlay) putNotices(p posting, ownerBit uint64) {
 	o.logChange(rowChange{kind: setsNotices, key: p.Key, ownerBit: ownerBit, text: p.notices, crowd: p.crowd}, nil, nil)
-	if p.touched = o.board[p.Key].touched; o.tentative {
+	before, _ := o.posted(p.Key)
+	if p.touched = before.touched; o.tentative {
 		p.touched |= ownerBit
 	} else if p.count() == 1 { // or else another's may have the same bit
 		p.touched &^= ownerBit
 	}
 	o.names.index.noteNotices(p.Key, p.notices)
-	setUndoably(o, &o.board, p.Key, p)
+	o.board.set(o, extraKey{ledger.Notices, p.Key}, p)
 }
+
+// posted returns the notices of k, if the overlay has set any.
+func (o *Overlay) posted(k ids.Key) (posting, bool) { return o.board.get(extraKey{ledger.Notices, k}) }
 
 func (o *Overlay) posting(k ids.Key) posting {
 	o.reads.Key(k)
-	if p, ok := o.board[k]; ok {
+	if p, ok := o.posted(k); ok {
 		return p
 	}
 	return o.base.posting(k)

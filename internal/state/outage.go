@@ -90,7 +90,7 @@ func (v *view) outageIsMixed(k ids.Key, out fleet.Outage) bool {
 	if !overlaid {
 		return false
 	}
-	_, noticed := o.board[k]
+	_, noticed := o.posted(k)
 	return noticed || o.version(k) != nil || o.base.outageOf(o.base.slotsOf(k, o.base.record(k))).Hash != out.Hash
 }
 

@@ -86,11 +86,11 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 			o.setBooking(c.key, o.renumbered(c.key, c.record, depth), released, granted)
 			grants = grants[len(released)+len(granted):]
 		case setsDeed:
-			o.version(c.key).deed = c.deed
+			o.versions.change(c.key).deed = c.deed
 		case setsNotices:
 			o.putNotices(posting{Key: c.key, notices: c.text, crowd: c.crowd}, c.ownerBit)
 		case setsExtra:
-			setUndoably(o, &o.extras, extraKey{c.extra, c.key}, c.text)
+			o.extras.set(o, extraKey{c.extra, c.key}, c.text)
 		case setsMember:
 			o.putMember(c.member)
 		}

@@ -82,7 +82,7 @@ func (o *Overlay) edit(k ids.Key) *version {
 	if ref.number == 0 {
 		ref.number = o.versions.add(k)
 	}
-	return o.versions.at(ref.number)
+	return o.versions.own(ref.number)
 }
 
 // Undo takes back the latest writes until keep of them remain.
@@ -109,7 +109,7 @@ func (o *Overlay) Undo(keep int) {
 func (o *Overlay) restore(had *replacement) {
 	ref := o.versions.ref(had.key)
 	if ref.number != 0 {
-		v := o.versions.at(ref.number)
+		v := o.versions.own(ref.number)
 		o.taken.Forget(o.grantedTo(v))
 		o.moveClaims(had.key, o.grantedTo(v), o.grantedTo(&had.version))
 		if *v = had.version; had.ref.number == 0 {

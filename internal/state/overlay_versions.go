@@ -22,6 +22,7 @@ type version struct {
 // and their receipts. An index by pages of keys therefore stays in the cache, where a map of keys would not.
 type versionTable struct {
 	chunks []*[versionsPerChunk]version // in the order in which keys first got one
+	shared []bool                       // for each, whether a snapshot may have it
 	len    int32
 
 	pages    [][versionsPerPage]versionRef
@@ -72,13 +73,29 @@ func (t *versionTable) find(k ids.Key) *version {
 	return nil
 }
 
+// own is at for a version that is about to change.
+func (t *versionTable) own(number int32) *version {
+	if n := uint32(number-1) / versionsPerChunk; t.shared[n] {
+		t.chunks[n], t.shared[n] = new(*t.chunks[n]), false
+	}
+	return t.at(number)
+}
+
+// change is the same for find.
+func (t *versionTable) change(k ids.Key) *version {
+	if ref := t.ref(k); ref != nil && ref.number != 0 {
+		return t.own(ref.number)
+	}
+	return nil
+}
+
 // add returns the number of a new, empty version of k.
 func (t *versionTable) add(k ids.Key) int32 {
 	if int(t.len) == len(t.chunks)*versionsPerChunk {
-		t.chunks = append(t.chunks, new([versionsPerChunk]version))
+		t.chunks, t.shared = append(t.chunks, new([versionsPerChunk]version)), append(t.shared, false)
 	}
 	t.len++
-	*t.at(t.len) = version{key: k}
+	*t.own(t.len) = version{key: k}
 	return t.len
 }
 
@@ -87,12 +104,12 @@ func (t *versionTable) all(yield func(*version) bool) {
 	}
 }
 
-func (t *versionTable) clone() versionTable {
-	c := *t
-	c.pages, c.pageOf, c.chunks = slices.Clone(t.pages), maps.Clone(t.pageOf), nil
-	for _, chunk := range t.chunks[:(t.len+versionsPerChunk-1)/versionsPerChunk] {
-		c.chunks = append(c.chunks, new(*chunk))
+func (t *versionTable) fork() versionTable {
+	c, used := *t, (t.len+versionsPerChunk-1)/versionsPerChunk
+	for n := range used {
+		t.shared[n] = true
 	}
+	c.pages, c.pageOf, c.chunks, c.shared = slices.Clone(t.pages), maps.Clone(t.pageOf), slices.Clone(t.chunks[:used]), slices.Clone(t.shared[:used])
 	return c
 }
 

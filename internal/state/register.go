@@ -2,6 +2,8 @@ package state
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"strings"
 
 	"emberline/internal/schema"
@@ -20,19 +22,57 @@ func (v *view) Incident(name string) *register.Incident {
 	return v.register.Incident(name)
 }
 
-// IncidentOf implements Reader.
-func (v *view) IncidentOf(booking string) *register.Incident {
-	_, r := v.find(booking)
-	return v.incidentOf(r.Owner)
+// A Visit is a claim with the registered incident of its booking, or nil.
+type Visit struct {
+	schema.Window
+	Incident *register.Incident
 }
+
+// Visits implements Reader. A season's warnings ask it about every booking, so it reads the records in a loop of their own, in
+// which the processor waits for many at once.
+func (v *view) Visits(resource string, w schema.Window) []Visit {
+	n, ok := v.fleet.Find(resource)
+	if !ok {
+		return nil
+	}
+	v.spare.claims = v.meteredClaims(v.spare.claims[:0], n, w, math.MaxInt)
+	visits := make([]Visit, 0, len(v.spare.claims))
+	var owners [64]names.Owner
+	for claims := range slices.Chunk(v.spare.claims, len(owners)) {
+		v.spend(workPerRow * len(claims))
+		for i, c := range claims {
+			owners[i] = v.rows.holder(c.Booking).Owner
+		}
+		for i, c := range claims {
+			visits = append(visits, Visit{c.Window, v.incidentOf(owners[i])})
+		}
+	}
+	return visits
+}
+
+// An incidentCache has the incidents of owners in one list of the register, which never changes in place.
+type incidentCache struct {
+	of      **register.Incident
+	byOwner map[names.Owner]*register.Incident
+}
+
+const incidentsCachedMax = 1 << 16
 
 // incidentOf folds no name that is slow to fold.
 func (v *view) incidentOf(o names.Owner) *register.Incident {
-	if len(v.register.Incidents()) == 0 {
+	all, cache := v.register.Incidents(), &v.spare.incidents
+	if len(all) == 0 {
 		return nil
+	} else if cache.of != &all[0] || len(cache.byOwner) > incidentsCachedMax {
+		*cache = incidentCache{&all[0], map[names.Owner]*register.Incident{}}
 	}
-	v.spend(workPerRow)
-	return v.register.IncidentByKey(v.names.owners.Key(o, names.ByIncident))
+	incident, known := cache.byOwner[o]
+	if !known {
+		incident = v.register.IncidentByKey(v.names.owners.Key(o, names.ByIncident))
+		cache.byOwner[o] = incident
+		v.spend(workPerRow)
+	}
+	return incident
 }
 
 // Incidents implements Reader.

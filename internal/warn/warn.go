@@ -53,6 +53,7 @@ const (
 
 // These are in the units of a state.Meter.
 const (
+	workPerJourney  = 2
 	workPerWarning  = 20
 	workPerIncident = 2 // whose name is compared with a label
 )
@@ -128,24 +129,25 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window, fo
 	if !ok || speed < 1 {
 		speed = speedDefaultKMH
 	}
-	var last state.Claim
-	var from *register.Incident
-	for _, c := range view.Claims(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before), math.MaxInt) {
-		to := view.IncidentOf(c.Booking)
+	bookingOf := func(v state.Visit) string { return view.Claims(unit.ID, v.Window, 1)[0].Booking }
+	var last state.Visit
+	for _, c := range view.Visits(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before)) {
+		from, to := last.Incident, c.Incident
 		if from != nil && to != nil && from != to && (last.Overlaps(during) || c.Overlaps(during)) {
+			view.Spend(workPerJourney)
 			metres := from.At.Vector().DistanceTo(to.At.Vector()).Metres()
 			if takes, has := schema.Minute(float64(metres)*60/1000/speed), c.Start-last.End; takes > has && has < journeyMax {
 				found(last.End, func() Warning {
 					view.Spend(workPerWarning)
 					return Warning{
-						Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking, c.Booking}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
+						Kind: TooFar, Resource: unit.ID, Bookings: []string{bookingOf(last), bookingOf(c)}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
 						Text: fmt.Sprintf("%s has %s from %s to travel %d km from %s to %s, which takes %s at %g km/h.",
 							unit.ID, length(has), moment(last.End), (metres+500)/1000, from.Name, to.Name, length(takes), speed),
 					}
 				})
 			}
 		}
-		last, from = c, to
+		last = c
 	}
 }
 

@@ -80,11 +80,15 @@ func (h *harness) keepOpen(ctx context.Context, r *replica, view pageView, reade
 	}
 	open, end := context.WithTimeout(ctx, duration)
 	defer end()
+	owner := "dispatcher" // who has no bookings
+	if view.name == "bookings" {
+		owner = "" // the harness's own name, which has them all
+	}
 	var mu sync.Mutex
 	var tasks sync.WaitGroup
 	for i := 0; i < readers && len(view.lists) > 0; i++ {
 		tasks.Go(func() {
-			for range h.newSession(r.URL).Events(open, client.Follow{Changes: &client.Filter{Mine: true}, Owned: true, Status: true}) {
+			for range h.newSession(r.URL).Events(open, client.Follow{Changes: &client.Filter{Owner: owner, Mine: true}, Owned: true, Status: true}) {
 			}
 		})
 		tasks.Go(func() {
