@@ -50,6 +50,16 @@ func (l *sessionLog) Waiting(visit func([]replica.WaitingWrite, bayou.CSN) bool)
 	return l.node.Waiting(l.ctx, l.session, visit)
 }
 
+func (l *sessionLog) Rows(bookings []string) (rows []schema.Row, err error) {
+	rows = make([]schema.Row, len(bookings))
+	err = l.node.Read(l.ctx, new(session.Session), replica.Committed, func(view state.Reader) {
+		for i, id := range bookings {
+			rows[i], _ = view.Row(id)
+		}
+	})
+	return rows, err
+}
+
 // workPerHistory is about what it takes to find a booking's commits, in the units of a state.Meter.
 const workPerHistory = 200
 

@@ -6,7 +6,6 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
-	"emberline/internal/state"
 	"emberline/internal/state/register"
 )
 
@@ -21,7 +20,8 @@ const diversionsMax = 200
 
 // A claim is one slot of a unit, with the state.Incident.Standing of its booking.
 type claim struct {
-	state.Claim
+	schema.Window
+	Booking  string
 	standing uint8
 }
 

@@ -55,6 +55,7 @@ type unit struct {
 const (
 	workPerNeed    = 5
 	workPerUnit    = 5
+	workPerClaim   = 2
 	windowsPerWork = 64 // that are moved in a calendar
 	unitsAtOnce    = 256
 )
@@ -129,10 +130,10 @@ func (s *Stock) takeUnit(view state.Reader, r schema.Resource) {
 	}
 	u := &unit{Resource: r, pool: p, limits: view.LimitsOn(nil, r.ID)}
 	if u.busy = view.Booked(nil, r.ID, p.span, "", nil); s.ranked {
-		claims := view.Claims(r.ID, p.span, math.MaxInt)
-		u.claims = make([]claim, len(claims))
+		u.claims = make([]claim, len(u.busy))
 		for i, visit := range view.Visits(r.ID, p.span) {
-			u.claims[i] = claim{claims[i], visit.Incident.Standing()}
+			view.Spend(workPerClaim)
+			u.claims[i] = claim{visit.Window, visit.Booking(), visit.Incident.Standing()}
 		}
 	}
 	if len(u.limits) > 0 {

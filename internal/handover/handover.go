@@ -22,6 +22,8 @@ type Source interface {
 	Log(after bayou.CSN, limit int) ([]replica.Record, error)
 	// Waiting gives visit the writes that the tentative view has beyond a commit, a few at a time and with that commit, until it returns false.
 	Waiting(visit func(writes []replica.WaitingWrite, beyond bayou.CSN) bool) error
+	// Rows returns the committed row of each of some bookings, which is zero if there is none.
+	Rows(bookings []string) ([]schema.Row, error)
 	// Commits returns, for each of some bookings, those that are about it, in order.
 	Commits(bookings []string) ([][]uint64, error)
 }
@@ -198,16 +200,24 @@ func (p *reading) add(w write, onPage bool) {
 // lookBack finds what the lacking candidates had before, unless the replica has forgotten it. It reads the log in order, since
 // to read one commit takes the unpacking of thousands.
 func (p *reading) lookBack() error {
-	bookings := make([]string, len(p.lacking))
-	for i, c := range p.lacking {
-		bookings[i] = c.ID
+	// What a tentative write has found is the committed row, which spares it the log.
+	tentative := slices.DeleteFunc(slices.Clone(p.lacking), func(c *candidate) bool { return c.Commit != 0 })
+	rows, err := p.source.Rows(bookingsOf(tentative))
+	if err != nil {
+		return err
 	}
-	commits, err := p.source.Commits(bookings)
+	for i, c := range tentative {
+		if rows[i].Status != 0 {
+			c.Was, c.formerly, c.unsure = rows[i].Slots, rows[i].Labels, false
+		}
+	}
+	p.lacking = slices.DeleteFunc(p.lacking, func(c *candidate) bool { return c.Commit == 0 })
+	commits, err := p.source.Commits(bookingsOf(p.lacking))
 	if err != nil {
 		return err
 	}
 	for i, c := range p.lacking {
-		c.earlier = slices.DeleteFunc(commits[i], func(commit uint64) bool { return c.Commit != 0 && bayou.CSN(commit) >= c.Commit })
+		c.earlier = slices.DeleteFunc(commits[i], func(commit uint64) bool { return bayou.CSN(commit) >= c.Commit })
 	}
 	last := func(c *candidate) uint64 { return c.earlier[len(c.earlier)-1] }
 	for {
@@ -229,6 +239,13 @@ func (p *reading) lookBack() error {
 			}
 		}
 	}
+}
+
+func bookingsOf(candidates []*candidate) (ids []string) {
+	for _, c := range candidates {
+		ids = append(ids, c.ID)
+	}
+	return ids
 }
 
 func (q *Query) selects(c *candidate) bool {

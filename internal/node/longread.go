@@ -24,7 +24,7 @@ import (
 // journal/one-budget-for-reads.md has the reasons and the figures.
 
 const (
-	smallWork, sliceWork = state.TurnWork / 10, state.TurnWork / 6
+	smallWork = state.TurnWork / 10
 	// LongReadsMax bounds the snapshots too, each of which makes the commits after it copy what they change.
 	LongReadsMax = 2
 	// QueuedReadsMax is how many more may wait.
@@ -168,7 +168,7 @@ func sliced(sv *replica.Service, snapshot state.Reader, read func(state.Reader))
 	return func(yield func(struct{}) bool) {
 		work := 0
 		sv.Metered(snapshot, read, func(more int) bool {
-			if work += more; work < sliceWork {
+			if work += more; work < state.SliceWork {
 				return true
 			}
 			work = 0

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/schema"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -65,7 +66,7 @@ func (sv *Service) waitingAt(reader state.Reader, place int) WaitingWrite {
 			found.Result, found.Commit = e.Result, bayou.CSN(k.Commit)
 		}
 	case k.Commit == 0 && k.Depth == place && !sv.db.view.IsDisplaced(place):
-		if sv.decoded.Decode(result) == nil && sv.whyPending(reader, w, sv.decoded.Cause) == "" {
+		if sv.whyPending(reader, w, schema.CauseOf(result)) == "" {
 			found.Result = result
 		}
 	}

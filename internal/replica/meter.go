@@ -40,10 +40,10 @@ func (sv *Service) Within(work int, view state.Reader, read func(state.Reader)) 
 	return sv.Metered(view, read, func(int) bool { return sv.readWork <= end })
 }
 
-// forOneTurn repeats a step, which is never cut short, until it returns false or a turn's work is done.
+// forOneTurn repeats a step, which is never cut short, until it returns false or a slice of work is done.
 func (sv *Service) forOneTurn(view state.Reader, step func() (more bool)) {
 	sv.Metered(view, func(state.Reader) {
-		for end := sv.readWork + state.TurnWork; step() && sv.readWork < end; {
+		for end := sv.readWork + state.SliceWork; step() && sv.readWork < end; {
 		}
 	}, func(int) bool { return true })
 }

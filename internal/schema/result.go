@@ -107,6 +107,14 @@ func OutcomeOf(result string) Outcome {
 	return Outcome(result[0])
 }
 
+// CauseOf is the same for the cause.
+func CauseOf(result string) Cause {
+	if len(result) < 2 {
+		return CauseNone
+	}
+	return Cause(result[1])
+}
+
 // IsOld returns Old of an encoded result, without decoding the rest.
 func IsOld(result string) bool { return len(result) < 3 || result[2]&ResultTimed == 0 }
 

@@ -18,8 +18,8 @@ import (
 // If that is of a snapshot, all other views may be read and changed before it returns.
 type Meter func(work int)
 
-// TurnWork is the most that a read does in one turn at the lock, which is about 3 ms.
-const TurnWork = 30_000
+// TurnWork is the most that a read does in one turn at the lock, which is about 3 ms. One that can pause does SliceWork.
+const TurnWork, SliceWork = 30_000, 5000
 
 // These are the usual amounts of work.
 const (

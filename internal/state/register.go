@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/schema"
 	"emberline/internal/state/fleet"
+	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
 	"emberline/internal/state/names"
 	"emberline/internal/state/register"
@@ -26,7 +27,13 @@ func (v *view) Incident(name string) *register.Incident {
 type Visit struct {
 	schema.Window
 	Incident *register.Incident
+
+	key ids.Key
+	ids *ids.Table
 }
+
+// Booking returns the id of the booking. Like a Reader's methods, it needs the lock.
+func (v Visit) Booking() string { return v.ids.ID(v.key) }
 
 // Visits implements Reader. A season's warnings ask it about every booking, so it reads the records in a loop of their own, in
 // which the processor waits for many at once.
@@ -39,12 +46,12 @@ func (v *view) Visits(resource string, w schema.Window) []Visit {
 	visits := make([]Visit, 0, len(v.spare.claims))
 	var owners [64]names.Owner
 	for claims := range slices.Chunk(v.spare.claims, len(owners)) {
-		v.spend(workPerRow * len(claims))
+		v.spend(2 * workPerRow * len(claims))
 		for i, c := range claims {
 			owners[i] = v.rows.holder(c.Booking).Owner
 		}
 		for i, c := range claims {
-			visits = append(visits, Visit{c.Window, v.incidentOf(owners[i])})
+			visits = append(visits, Visit{c.Window, v.incidentOf(owners[i]), c.Booking, v.names.ids})
 		}
 	}
 	return visits

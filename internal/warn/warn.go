@@ -129,7 +129,6 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window, fo
 	if !ok || speed < 1 {
 		speed = speedDefaultKMH
 	}
-	bookingOf := func(v state.Visit) string { return view.Claims(unit.ID, v.Window, 1)[0].Booking }
 	var last state.Visit
 	for _, c := range view.Visits(unit.ID, schema.DutyReach(during, journeyMax, view.Season().Before)) {
 		from, to := last.Incident, c.Incident
@@ -140,7 +139,7 @@ func journeys(view state.Reader, unit *schema.Resource, during schema.Window, fo
 				found(last.End, func() Warning {
 					view.Spend(workPerWarning)
 					return Warning{
-						Kind: TooFar, Resource: unit.ID, Bookings: []string{bookingOf(last), bookingOf(c)}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
+						Kind: TooFar, Resource: unit.ID, Bookings: []string{last.Booking(), c.Booking()}, Window: schema.Window{Start: last.End, End: c.Start}, Excess: takes - has, Metres: metres,
 						Text: fmt.Sprintf("%s has %s from %s to travel %d km from %s to %s, which takes %s at %g km/h.",
 							unit.ID, length(has), moment(last.End), (metres+500)/1000, from.Name, to.Name, length(takes), speed),
 					}
