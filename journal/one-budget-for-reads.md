@@ -1,6 +1,6 @@
 # Every read has one budget
 
-**Decision.** A `state.Reader` charges for its own methods, and each request has one budget (`node/longread.go`). No turn at the lock does much more than 3 ms of counted work. A request that has used more than that in all needs one of two places to go on. It waits for one in a queue of 256, gets 503 beyond that, and leaves as soon as its client has gone.
+**Decision.** A `state.Reader` charges for its own methods, and each request has one budget (`node/longread.go`). No turn at the lock does much more than 3 ms of counted work, and turns of over 0.3 ms ask for the lock one at a time. A request that has used more than that in all needs one of two places to go on. It waits for one in a queue of 256, gets 503 beyond that, and leaves as soon as its client has gone.
 
 **We would undo it** if the state became cheap to share between threads, as [the entry on long reads](long-reads.md) says.
 
@@ -33,7 +33,6 @@ A request keeps its place until it has its answer, not just while it has a snaps
 
 ## What is left
 
-- A snapshot copies the overlay, and the watcher passes over it, each in one turn.
-- A burst of requests each has its 3 ms before it queues, and a write waits behind those.
+- A snapshot still copies the overlay's index of keys, its slots and its shortages in one turn, and the first list by some label indexes the overlay in one.
 - One token can fill the queue. Brief reads and writes go on.
 - The warnings of a unit that is over a limit still cost the square of its slots in the limit's window, though in slices.

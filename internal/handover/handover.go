@@ -120,7 +120,9 @@ type reading struct {
 	limit      int
 	latest     map[string]mention // by booking, the last write so far that has changed it
 	candidates []*candidate
-	sure       int          // how many of those are selected, whatever came before
+	sure       int // how many of those are selected, whatever came before
+	skimmed    []Item
+	decoded    schema.Result
 	lacking    []*candidate // those whose booking was last changed before the page
 }
 
@@ -164,7 +166,7 @@ type candidate struct {
 // add notes what a write has changed. If it is on the page, it also makes candidates of the items.
 func (p *reading) add(w write, onPage bool) {
 	var whole []Item
-	for i, item := range itemsOf(w, nil) {
+	for i, item := range p.skim(w) {
 		before, met := p.latest[item.ID]
 		if item.What != Refused {
 			p.latest[item.ID] = mention{w.id, w.result, i}
@@ -196,6 +198,14 @@ func (p *reading) add(w write, onPage bool) {
 		}
 	}
 }
+
+// skim is itemsOf without the request, in scratch space. Most writes of a long backlog are only passed over.
+func (p *reading) skim(w write) []Item {
+	p.skimmed = appendItems(p.skimmed[:0], Item{}, &noRequest, w.id, w.result, &p.decoded)
+	return p.skimmed
+}
+
+var noRequest booking.Request
 
 // lookBack finds what the lacking candidates had before, unless the replica has forgotten it. It reads the log in order, since
 // to read one commit takes the unpacking of thousands.
@@ -261,11 +271,11 @@ func (q *Query) hasLabels(l schema.Labels) bool {
 func itemsOf(w write, request *booking.Request) []Item {
 	common := Item{Commit: w.commit}
 	if request == nil {
-		request = new(booking.Request)
+		request = &noRequest
 	} else {
 		common.Reason, request = request.WriteNote, request.WithStepIDs(w.id)
 	}
-	return appendItems(nil, common, request, w.id, w.result)
+	return appendItems(nil, common, request, w.id, w.result, new(schema.Result))
 }
 
 // stepOf returns the request of a plan's step, or an empty one if that is not known.
@@ -275,11 +285,10 @@ func stepOf(plan *booking.Request, id string) *booking.Request {
 			return &plan.Steps[i].Request
 		}
 	}
-	return new(booking.Request)
+	return &noRequest
 }
 
-func appendItems(items []Item, common Item, request *booking.Request, id, result string) []Item {
-	var res schema.Result
+func appendItems(items []Item, common Item, request *booking.Request, id, result string, res *schema.Result) []Item {
 	if res.Decode(result) != nil {
 		return items
 	}
@@ -288,14 +297,14 @@ func appendItems(items []Item, common Item, request *booking.Request, id, result
 	for i := range res.Effects {
 		e, item := &res.Effects[i], common
 		if e.Kind == schema.Step {
-			items = appendItems(items, common, stepOf(request, e.Of), e.Of, e.Note)
+			items = appendItems(items, common, stepOf(request, e.Of), e.Of, e.Note, new(schema.Result))
 		}
 		if e.Kind != schema.PutBooking {
 			continue
 		}
 		switch item.Row = e.Row(id, res.By); {
 		case item.ID == id && res.Outcome == schema.Rejected:
-			item.What, item.Was = Refused, askedIn(&res)
+			item.What, item.Was = Refused, askedIn(res)
 		case !e.Changed || item.Status > schema.StatusDiverted:
 		case item.Status == schema.StatusDiverted && item.ID != res.Booking():
 			item.What, item.Cause = Diverted, schema.CauseNone

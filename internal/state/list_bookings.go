@@ -90,6 +90,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 }
 
 func (s *bookingSearch) considerClaim(n fleet.Number, c calendar.Claim) {
+	s.spend(workPerRow)
 	r := s.rows.holder(c.Booking)
 	if !s.selection.has(r.Owner) {
 		return

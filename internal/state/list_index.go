@@ -169,12 +169,15 @@ func (t *Tables) noteIndexed(parts listIndex) {
 }
 
 func (x *listIndex) addRows(rows listRows) {
+	t, committed := rows.(*Tables) // only those can learn from a snapshot that they are indexed, so an overlay must not be cut short
 	for _, labels := range &x.labels {
 		if labels == nil {
 			continue
 		}
 		for k, r := range rows.ownHolders(anyOrder) {
-			labels.groupOf(r.Owner).bookings.Add(k)
+			if labels.groupOf(r.Owner).bookings.Add(k); committed {
+				t.spend(workPerRow)
+			}
 		}
 		for p := range rows.ownPostings() {
 			labels.noteNotices(p)
@@ -185,7 +188,7 @@ func (x *listIndex) addRows(rows listRows) {
 			x.lengths.note(n, w)
 		}
 	}
-	if t, committed := rows.(*Tables); committed && x.numbers != nil {
+	if committed && x.numbers != nil {
 		x.numbers.addRows(t)
 	}
 }
@@ -225,7 +228,7 @@ func (s selection) has(o names.Owner) bool {
 func (v *view) holdersIn(s selection) iter.Seq2[ids.Key, ledger.Record] {
 	return func(yield func(ids.Key, ledger.Record) bool) {
 		for k := range s[0].bookings.Clone().All {
-			v.spend(1)
+			v.spend(2)
 			if r := v.rows.holder(k); r.Is(ledger.Active) && s.has(r.Owner) && !yield(k, r) {
 				return
 			}

@@ -34,6 +34,12 @@ func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[ids.Key, ledge
 					return
 				}
 			}
+			for k, r := range o.ownHolders(orders) {
+				if v.spend(1); !yield(k, r) {
+					return
+				}
+			}
+			return
 		}
 		v.rows.ownHolders(orders)(yield)
 	}

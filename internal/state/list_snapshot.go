@@ -23,8 +23,8 @@ const TurnWork, SliceWork = 30_000, 5000
 
 // These are the usual amounts of work.
 const (
-	workPerPage  = 4 // of keys that are read in order
-	workPerRow   = 3 // that lies at random in memory
+	workPerPage  = 12 // of keys that are read in order
+	workPerRow   = 3  // that lies at random in memory
 	workPerBatch = 2500
 
 	windowsPerWork = 16 // service windows or holds that are passed over
