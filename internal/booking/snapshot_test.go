@@ -36,7 +36,7 @@ func TestAListFromASnapshotIsTheSameWhateverHappensInItsPauses(t *testing.T) {
 			want := everyList(view, f)
 			resume, _ = iter.Pull(pausing(snapshot, func() { equal(t, fmt.Sprintf("seed %d, %+v", seed, f), everyList(snapshot, f), want) }))
 		}
-		for range 1 + c.IntN(30) {
+		for range 1 + c.IntN(45) {
 			if _, paused := resume(); !paused {
 				resume, lists = nil, lists+1
 				return
