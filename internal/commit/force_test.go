@@ -242,3 +242,17 @@ func TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach(t *testing.T) {
 		t.Errorf("of %+v, a force must name %+v", sites, got)
 	}
 }
+
+func TestAVoterThatIsTooFewForAForceTakesNoCommitsFromACamp(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	_, followers := c.settle()
+	v, backup := followers[0], followers[0].disk
+	c.run(time.Second)
+	each(c.voters, (*voter).crash)
+	v.camp = slices.Clone(c.commits)
+	v.restore(backup)
+	had := v.Commit()
+	if wantRefusal(t, v.ask(Force, ""), "bring one of those back"); v.Commit() != had {
+		t.Errorf("it has gone from commit %d to %d", had, v.Commit())
+	}
+}

@@ -125,9 +125,10 @@ func (l *loss) keptBy(remaining, lost []Voter) bool {
 }
 
 // Salvaging reports whether the host should take commits from any replica that has more,
-// and not only from voters.
+// and not only from voters. Those come without their requests, so voters that are too few for a force take none.
 func (g *Group) Salvaging() bool {
-	return g.leader == raft.None && !g.provisional() && (g.forcing() || g.loss.inForce() && len(g.loss.lost) > 0)
+	forcing := g.forcing() && tooFewToForce(g.decided, g.loss.inReach()) == ""
+	return g.leader == raft.None && !g.provisional() && (forcing || g.loss.inForce() && len(g.loss.lost) > 0)
 }
 
 // excused lists the voters that a poll may leave out just now, given its answers so far.
