@@ -108,8 +108,14 @@ func (v *voter) noteVisit(l *Link) {
 	if v == nil || v.group.Leader() != "" || !l.Peer.IsLaptop() || !l.Session.Answered() {
 		return
 	}
-	if status := l.Peer.Status(); len(v.census.LoneNamed(l.Key.Name)) == 1 {
-		v.group.NoteVisit(l.Key.Name, max(status.Commit, status.Ahead))
+	for e := range v.census.AllLone {
+		if e.Key != l.Key.ID {
+			continue
+		}
+		sites := host{v}.LoneSites() // another machine may have its name
+		if i := slices.IndexFunc(sites, func(s commit.Lone) bool { return s.Name == e.Name && s.Heard }); i >= 0 {
+			v.group.NoteVisit(e.Name, max(sites[i].Commit, sites[i].Ahead))
+		}
 		return
 	}
 	for _, s := range (host{v}).Sites() {
