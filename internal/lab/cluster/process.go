@@ -36,7 +36,11 @@ func startChild(binary string, args []string, logPath string, attributes *syscal
 	defer log.Close()
 	cmd := exec.Command(binary, args...)
 	// A voter's counter stays with the cluster's own files, which no fault puts back.
-	cmd.Env = append(os.Environ(), "EMBERLINE_COUNTER_DIR="+filepath.Dir(logPath))
+	counters := filepath.Join(filepath.Dir(logPath), "..", "counters")
+	if err := os.MkdirAll(counters, 0o700); err != nil {
+		return nil, err
+	}
+	cmd.Env = append(os.Environ(), "EMBERLINE_COUNTER_DIR="+counters)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, attributes
 
 	c := &child{logPath: logPath, exited: make(chan struct{})}
