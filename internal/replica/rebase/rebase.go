@@ -3,7 +3,7 @@
 //  1. Replay takes about an eighth of a core, or half while a reader waits for it.
 //  2. A return is waited out, since a new view would be out of date at once. That wait ends soon if the return stalls.
 //  3. A replica that follows its hub's rebases waits twice as long, so that the hub comes first.
-//  4. Whatever the reasons to wait, a rebase begins in time to end within ageMax of the view's falling behind, if it takes up to half of that.
+//  4. Whatever the reasons to wait, a view shows a commit within ageMax, unless a replay takes over a quarter of that.
 package rebase
 
 import (
@@ -90,15 +90,23 @@ func (p *Schedule) Watch(now time.Duration, tentative, unanswered int) {
 	note(&p.unanswered, unanswered)
 }
 
+// replaying estimates how much a view ages during replays: the next one, and the last if commits came meanwhile.
+// It counts for at most half of ageMax, since a starved replica must leave the log some time.
+func (p *Schedule) replaying(s Staleness) time.Duration {
+	d := max(s.Each, s.Slowed) * time.Duration(s.Tentative)
+	if p.freshAt <= p.builtAt {
+		d += p.took
+	}
+	return min(d, ageMax/2)
+}
+
 // Due reports whether a rebase is to begin now.
 func (p *Schedule) Due(now time.Duration, s Staleness) bool {
 	cost, stale, rested, steady := s.Each*time.Duration(s.Tentative), now-p.freshAt, now-p.builtAt, now-p.shrankAt
 	if p.builtAt == 0 {
 		rested = math.MaxInt64
 	}
-	// The view ages during the replay too. But one that takes most of ageMax must leave the log some time.
-	age := stale + min(max(s.Each, s.Slowed)*time.Duration(s.Tentative), ageMax/2)
-	switch {
+	switch age := stale + p.replaying(s); {
 	case age >= ageMax, !s.Led && age >= ageMax-hubLead:
 		return true
 	case p.wanted || !s.Ready && !s.CatchingUp:

@@ -124,6 +124,17 @@ func TestNoReasonToWaitKeepsAViewForOverAMinute(t *testing.T) {
 	}
 }
 
+func TestACommitThatComesAsARebaseBeginsIsShownWithinAMinute(t *testing.T) {
+	const began, replay = time.Hour, 10 * time.Second
+	var p Schedule
+	p.Begin(began)
+	p.Fresh(began+replay-time.Millisecond, true)
+	p.End(began + replay)
+	if !p.Due(began+time.Minute-replay, Staleness{Each: replay / 200_000, Tentative: 200_000, CatchingUp: true, Ready: true, Led: true}) {
+		t.Error("the next replay begins too late for that")
+	}
+}
+
 func TestWritesThatComeWhileAViewWaitsDoNotKeepItWaiting(t *testing.T) {
 	for _, had := range []int{0, 3000, 60_000} {
 		age := firstDue(Schedule{builtAt: 1}, func(now time.Duration) Staleness {
