@@ -25,7 +25,9 @@ Three details follow from that row.
 - The row's version is the amended booking. That tells it from a refused book, so an `if_version` that names the failed amend still passes. It also keeps 0.3.1 from taking a retry of the amend for a different write.
 - Crews extend twice, or change their minds, before the link returns. Two needs for one afternoon would send two units. So each booking has the id of its last lost part among its extras, and later edits of the booking replace, cut or end that.
   I first kept the id in a request row with a name of its own. But every edit then read the one key that stands for all such names, and a camp's replay decided over a third of its writes again, where the test allows a quarter.
-  A base lacks the id, which the simulation found within twenty seeds. So a replica that loads one takes it from the open need. A commit that was applied under 0.3.1 leaves none, and its part stays until it is filled or withdrawn.
+  A base lacks the id, which the simulation found within twenty seeds. So a replica that loads one takes it from the open need. Release 0.3.1 keeps no such id in memory, but that ends with its process.
+  A later release ignores its checkpoint, and finds the id in the log or in the base that 0.3.1 wrote. `TestACancelEndsALostPartThatRelease031HasStored` shows all three with the real programs.
+  Only an edit that a primary of 0.3.1 has decided leaves the part open, since that result is final. Dispatch can withdraw it.
 
 Which time is lost took a second thought. "The time in which the booking holds nothing" misses a second unit that was asked for beside the first. "The time in which it lacks that unit" lists
 a replacement that has lost, though the crew still has the old unit. So a need is met by its own unit, or by one that the amend would have given up.
