@@ -1,7 +1,8 @@
 # A restart during a return
 
 **Decision.** A replica that restarts serves no reads until it has caught up with the peers that it can reach, even in the middle of a long return.
-It takes writes meanwhile, and answers them as `pending`.
+It takes writes meanwhile, and answers them as `pending`. A laptop with a sound folder has caught up with a neighbour once it has [what that serves](bugs/a-restarted-laptop-refused-what-its-server-served.md).
+Unlike the shortcut below, that ends no wait for any other peer, so a stolen laptop's word gains nothing.
 
 **Figure.** On the first core, a camp whose server crashed in mid-return refused 9 of 261 and 14 of 247 reads, in the two runs with cores to spare.
 Acknowledgements took 121 to 373 ms at p99, which missed the target of 100.
@@ -50,7 +51,7 @@ Sizing the tail's index beforehand didn't shorten the third. We weighed binding 
 
 But a replica can't tell whether its disk is old, and the rule is
 that it catches up with the peers that it can reach before it answers. That server could reach a voter, and a stolen laptop's word would have been enough to make it serve early.
-So its reads are still refused, with 503, while the camp's laptops answer theirs. On a `thin` link that would last minutes, and it holds for a laptop that restarts too.
+So its reads are still refused, with 503, while the camp's laptops answer theirs. On a `thin` link that would last minutes. At first it held for a laptop that restarts too.
 
 A laptop's read also waits if its client has just made a write at the server that is loading, which has no links yet. P5 demands that. On a saturated machine some of these were refused, as were reads at laptops that lagged their hub.
 

@@ -1,7 +1,7 @@
 # When to rebase
 
 **Decision.** A replica with a long tail rests between rebases.
-While it catches up, the rest grows with the writes to replay and shrinks with the writes that have become final, up to a minute (`replica/rebase.go`).
+While it catches up, the rest grows with the writes to replay and shrinks with the writes that have become final, and [one bound](#one-bound-on-the-age-of-a-view) holds over every wait (`replica/rebase`).
 
 **Figure.** On the first core, a return on `thin` went from 347 s to 220, and each write was run 2.7 times instead of 9.2.
 
@@ -54,3 +54,21 @@ because writes stop earlier, with half a million commits still to fetch.
 
 The same run at `ae0db0e` gave 220 s again, and a redo of 3.8. Two alternating pairs of `--thrash --history 100000 --missed 250000`, on a machine that was nearly full, gave a redo of 5.0 and 6.9 before these changes
 and 4.0 and 3.0 after, and replay took 0.28 and 0.14 cores before and 0.17 and 0.09 after. Their latencies followed the machine's load, and say nothing.
+
+## One bound on the age of a view
+
+A view shows a commit within a minute of the log's having it, whatever the reason to wait. A hub aims at 55 s, so that its camp can follow it. [The bug](bugs/a-views-age-had-no-bound.md) says how the waits had escaped the old bound.
+
+The first fix only began a rebase at that age. That was not enough for a camp server with 200,000 waiting writes and a fourteenth of a processor, since its replay took over 40 s.
+So the replays count too: the last by the clock, and the next by estimate. They count for at most half of the minute, or such a replica would do little but replay. The bound therefore holds while a replay takes up to 15 s.
+
+| single runs, at a load of 30 to 60 on 32 cores | the starved camp showed the commit after |
+|-|-|
+| 0.4.0 | over 95 s; with 150,000 writes, only when the backlog had ended |
+| a rebase begins at the bound | over 95 s, twice |
+| it begins early by what it will take | just under 90 s, of which the wait was about 25 |
+
+A camp whose tail has grown by an eighth since its last rebase waits 16 times the cost of a replay, and at least 2 s, where it waited 256 times. One that made 1,000 bookings a second showed a commit after 1 s, and not 56.
+
+**Cost.** Such a camp spends a sixteenth of a core on replay while its log lags. On a crowded machine a return that takes over 25 s may now replay its backlog once more. We have not measured a mass return with this.
+We weighed a bound of 15 s. Every camp of a mass return would then replay its backlog while the processors are the limit, for a view that is out of date at once.
