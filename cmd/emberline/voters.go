@@ -112,7 +112,7 @@ func memberMeant(ctx context.Context, d *desk, word string) (string, error) {
 }
 
 type votersForceCmd struct {
-	GiveUp []string `placeholder:"SITE" help:"Lose the final results that only these sites hold. Every site that is not heard must be named; the refusal lists them. all:lone stands for all the lone replicas among them."`
+	GiveUp []string `placeholder:"SITE" help:"Lose the final results that only these sites hold. Every site that is not heard must be named; the refusal lists them. all:lone stands for all the lone replicas among them, and all:laptops for the laptops that are off."`
 	changeFlags
 }
 

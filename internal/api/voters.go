@@ -20,7 +20,7 @@ import (
 var (
 	voterParam  = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group"}
 	lostParam   = param{name: "lost", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if the voter will never come back; the name may then be several, with commas between them"}
-	giveUpParam = param{name: "give_up", schema: text, doc: "give the sites whose final results may be lost, with commas between them; " + commit.AllLone + " stands for all the lone replicas among them"}
+	giveUpParam = param{name: "give_up", schema: text, doc: "give the sites whose final results may be lost, with commas between them; " + commit.AllLone + " stands for all the lone replicas among them, and " + commit.AllLaptops + " for the laptops that can't be asked"}
 	heirParam   = param{name: "to", schema: text, doc: "give the name of a voter, or leave it out for the one that is most up to date"}
 )
 
@@ -89,8 +89,7 @@ func (o *operator) forceElection(c *call) (any, error) {
 		return nil, err
 	}
 	group.AtRisk = "If a voter that is out of reach had gone on without these, or if these have old data folders, then commits that no replica in reach had are gone: " +
-		"their numbers are given out again, and a replica that holds them will raise an alarm. " +
-		"The voters can't ask a laptop that is off, so a site counts as heard even if one of its laptops has later commits than its server."
+		"their numbers are given out again, and a replica that holds them will raise an alarm."
 	o.log.Warn("an election was forced", "by", c.caller.Name, "given_up", clip(c.query.text(giveUpParam)))
 	return group, nil
 }

@@ -175,13 +175,21 @@ func (g *Group) adviseForce() string {
 		}
 	}
 	command := "emberline voters force"
-	words, lone := toName(toGiveUp(sites, fetchable))
+	missing := toGiveUp(sites, fetchable)
+	words, lone := toName(missing)
+	laptops := unaskedLaptops(sites, missing, waiver{})
+	if len(laptops) > 0 {
+		words = append(words, AllLaptops)
+	}
 	if len(words) > 0 {
 		command += " --give-up " + strings.Join(words, ",")
 	}
 	var which string
 	if len(lone) > loneAdvisedMax {
 		which = fmt.Sprintf(" %s stands for %d lone replicas; the command names them all if it is given without that word.", AllLone, len(lone))
+	}
+	if len(laptops) > 0 {
+		which += fmt.Sprintf(" %s stands for the laptops that can't be asked, such as %s; the command names them all if it is given without that word.", AllLaptops, laptops[0])
 	}
 	return " Only if no machine out of reach is running as a voter, an administrator can end the wait with `" + command + "`, which loses the commits that no replica in reach has." + which
 }

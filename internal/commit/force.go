@@ -46,6 +46,9 @@ type Site struct {
 	// knows nothing of what another has shown. One that is low on disk can't say, since its laptops go round it.
 	Servers, Told []string `cbor:",omitempty"`
 
+	// Laptops are those that were last heard of there, and Asked those of them that have no later commits than somebody in reach.
+	Laptops, Asked []string `cbor:",omitempty"`
+
 	lone bool
 }
 
@@ -53,7 +56,7 @@ type Site struct {
 func (s Site) with(o Site) Site {
 	return Site{
 		s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live,
-		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), s.lone || o.lone,
+		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), slices.Concat(s.Laptops, o.Laptops), slices.Concat(s.Asked, o.Asked), s.lone || o.lone,
 	}
 }
 
@@ -249,10 +252,14 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 		fetchable = math.MaxUint64 // nobody knows yet
 	}
 	missing := toGiveUp(sites, fetchable)
-	if slices.ContainsFunc(missing, func(s Site) bool { return !waived.covers(s) }) {
+	laptops := unaskedLaptops(sites, missing, waived)
+	if len(laptops) > 0 || slices.ContainsFunc(missing, func(s Site) bool { return !waived.covers(s) }) {
 		words, lone := toName(missing)
 		if len(lone) > 0 {
 			list = append(list, "lone replicas that are not heard, or have shown more: "+strings.Join(lone, ", "))
+		}
+		if laptops = unaskedLaptops(sites, missing, waiver{}); len(laptops) > 0 { // the words must do by themselves
+			list, words = append(list, "laptops that can't be asked: "+strings.Join(laptops, ", ")), append(words, AllLaptops)
 		}
 		return "", Refusal(fmt.Sprintf("some sites may hold final results that the voters lack (%s). Bring them in reach, or lose those results with --give-up %s",
 			strings.Join(list, "; "), strings.Join(words, ",")))

@@ -123,10 +123,11 @@ func (w waiver) covers(s Site) bool {
 
 // spellOut puts in the place of AllLone the replicas that it has stood for in the force that has just elected a primary.
 func (g *Group) spellOut(givenUp []string) []string {
+	givenUp = slices.DeleteFunc(slices.Clone(givenUp), func(name string) bool { return name == AllLaptops }) // no site would ever end that
 	if !slices.Contains(givenUp, AllLone) {
 		return givenUp
 	}
-	names := slices.DeleteFunc(slices.Clone(givenUp), func(name string) bool { return name == AllLone })
+	names := slices.DeleteFunc(givenUp, func(name string) bool { return name == AllLone })
 	for _, s := range toGiveUp(g.loss.lone.of(g.roster.Present()), g.force.Commit) {
 		names = append(names, s.Name)
 	}

@@ -113,3 +113,23 @@ func TestAForceMustNameTheOfficeOfAReplacedMachineThatHasLaterCommits(t *testing
 	n.runRestarting(20 * time.Second)
 	n.mustRefuseForce(successor, "south: heard, and has shown results up to commit")
 }
+
+func TestAForceNamesALaptopThatIsOff(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\ne42 laptop ridge\n")
+	m := n.hosts[0]
+	n.run(10 * time.Second)
+	n.crash(n.machine("e41"))
+	n.restoreInPlace(m)
+	n.mustRefuseForce(m, "laptops that can't be asked: e41). Bring them in reach, or lose those results with --give-up all:laptops")
+	n.start(n.machine("e41"))
+	n.run(20 * time.Second)
+	m.must(n.force(m, ""))
+
+	n.crash(n.machine("e42"))
+	n.restoreInPlace(m)
+	n.forceIfAdvised(m)
+	if n.mustCommit(m, "hq:1"); len(m.voter.group.Record().GivenUp) > 0 {
+		t.Errorf("it has given up %v for good", m.voter.group.Record().GivenUp)
+	}
+}

@@ -193,6 +193,7 @@ func (h host) Sites() []commit.Site {
 			sites[l.Peer.Site] = s
 		}
 	}
+	h.addLaptops(sites)
 	var list []commit.Site
 	live := h.liveSites(camps)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
@@ -232,6 +233,28 @@ func (h host) liveSites(camps []string) map[string]bool {
 	}
 	maps.Copy(live, byServers)
 	return live
+}
+
+// addLaptops gives each site its laptops. Only a server's word counts for one that has no link here, or a thief could keep a force from naming it.
+func (h host) addLaptops(sites map[string]commit.Site) {
+	asked := map[string]bool{}
+	for _, l := range h.links.greeted() {
+		if !l.Session.Answered() || !l.mayDeliver() || l.Peer.Lone() {
+			continue
+		}
+		asked[l.Key.Name] = true
+		for r := range l.census.Linked {
+			asked[r.Name] = asked[r.Name] || l.Key.Role == wire.Camp && r.Commit <= max(l.Peer.Status().Commit, h.db.head())
+		}
+	}
+	for _, e := range h.census.Laptops() {
+		if s, known := sites[e.Site]; known {
+			if s.Laptops = append(s.Laptops, e.Name); asked[e.Name] {
+				s.Asked = append(s.Asked, e.Name)
+			}
+			sites[e.Site] = s
+		}
+	}
 }
 
 // siteServersMax bounds what a thief's made-up servers add to the voters' reports.

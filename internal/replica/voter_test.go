@@ -200,7 +200,7 @@ func TestStolenLaptopDoesNotHoldRestoredVotersUp(t *testing.T) {
 	n.start(camp)
 	n.submit(first, "hq:1 book T-14")
 	n.run(5 * time.Second)
-	first.beginForce("")
+	first.beginForce(commit.AllLaptops)
 	for round := 0; first.report().CommitOf("hq:1") == 0; round++ { // with a new link each time
 		if round == 15 {
 			t.Fatal(first.report().Status().Stalled)

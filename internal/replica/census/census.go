@@ -220,6 +220,9 @@ func (c *Census) look() {
 	}
 }
 
+// Linked yields the replicas that the peer says it has links to.
+func (l *Link) Linked(yield func(wire.Report) bool) { slices.Values(l.linked)(yield) }
+
 // report says how a link's peer is.
 func (l *Link) report(now time.Duration) wire.Report {
 	p, s := l.Peer, l.Peer.Status()

@@ -245,6 +245,17 @@ func (c *Census) All(yield func(wire.Report) bool) {
 	}
 }
 
+// Laptops returns by name those of All that are no trucks, and neither retired nor revoked.
+func (c *Census) Laptops() (laptops wire.Census) {
+	for r := range c.All {
+		if r.Role == wire.Laptop && !r.HasRetired() && !c.isRevoked(r) && !c.IsLone(r.Name) {
+			laptops = append(laptops, r)
+		}
+	}
+	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
+	return laptops
+}
+
 // Of returns the replica of a name that was heard last. Its Ago is not brought up to date.
 func (c *Census) Of(name string) (r wire.Report, known bool) {
 	if e := c.find(wire.Report{Name: name}); e != nil {
