@@ -37,7 +37,11 @@ His writes behind a gap get results as his others do, and then go everywhere, al
 
 ## What the simulation saw
 
-In 60 seeds with `--rebuild` the primary copied nothing. In 80 with a thief it copied 370 of his writes and 25 honest ones, and every check held.
+In 100 plain seeds and 60 with `--rebuild` the primary copied nothing. In 160 with a thief it copied 1,872 of his writes and 54 honest ones, and every check held.
+
+One of 100 mixed seeds failed. The primary had copied 246 honest writes past the thief's gap, and a late edit from before them was superseded, as it should be. The second implementation of the rules did not know that a copy supersedes the earlier edits of its first stream. It does now, and that run passes.
+
+With real programs, a server of this release beside a voter of 0.4.0 kept the amend that the voter left out, and it got its result after the upgrade. A server of 0.4.0 followed a new primary's copies, and both went on after a rollback.
 
 ## Costs
 
