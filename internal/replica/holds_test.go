@@ -281,3 +281,34 @@ func TestAHoldIsInForceBeforeACampThatLostThePrimaryAndThenItsLinkReliesOnIt(t *
 		})
 	}
 }
+
+// The server's loan comes in its status, ahead of its writes.
+func TestALaptopCoversNothingWhileItsServersWritesAreOnTheirWay(t *testing.T) {
+	for link, backlog := range map[string]int{"new": 1, "old": 40} {
+		t.Run("on a link that is "+link, func(t *testing.T) {
+			c := newHeldCamp(t, ridge)
+			post, laptop := c.machine("post"), c.machine("e41")
+			c.link(false, longDark)
+			if post.withheld = []string{"writes"}; link == "new" {
+				c.crash(laptop)
+			}
+			for range backlog {
+				c.book("post", true)
+			}
+			if link == "new" {
+				c.start(laptop)
+				c.run(30 * time.Second)
+			}
+			c.book("e41", false)
+			urgent := booking.Request{Op: booking.Book, By: schema.Author{Name: "e41", Via: laptop.Credential}, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: heldFrom + 1, End: heldFrom + 2}}}}
+			if laptop.submit(new(Session), Submission{ID: "app.by=e41:urgent", Body: urgent.Encode(), Urgent: true}); laptop.db.log.Urgent().Seq != 0 {
+				t.Error("an urgent write for a covered slot is sent ahead")
+			}
+			c.crash(laptop)
+			post.withheld = nil
+			c.start(laptop)
+			c.run(15 * time.Second)
+			c.book("e41", true)
+		})
+	}
+}

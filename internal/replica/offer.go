@@ -93,6 +93,7 @@ func (sv *Service) mayCover(c *WriteCall) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
 	declared := c.Retry || c.First != nil || c.Garbled || c.stale
 	whole := sv.db.log.ParkedCount() == 0 // a parked write is in no view, and may have been covered
+	whole = whole && !sv.holds.Trails(sv.db.view.Has, sv.db.view.Len())
 	return !declared && whole && sv.holds.Current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
 }
 
@@ -317,7 +318,8 @@ func (o *offers) express(id string, prior *priorCopy, d *decision) (express *boo
 			return nil, booking.CantTellYet // it would decide the id, and lose the slots or the cover that the first copy records
 		}
 	}
-	if !o.open && !sv.start.ready {
+	isHere := func(n bayou.Name) bool { return !sv.db.log.Lacks(n) }
+	if !o.open && !sv.start.ready || sv.holds.Trails(isHere, sv.db.log.Uncommitted()) {
 		return nil, booking.CantTellYet
 	}
 	view := sv.db.view

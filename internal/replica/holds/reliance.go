@@ -107,6 +107,19 @@ func (r *reliance) Current() bool {
 	return r.Disk.Space() == flush.Plenty && !r.missed && r.head() >= r.kept.Owed && r.Host.KnowsRules()
 }
 
+// lagWritesMax allows for the writes that are always on their way within a busy camp.
+const lagWritesMax = 32
+
+// Trails reports whether the site's server has told of writes that may have covers, and that some set of so many tentative writes lacks.
+// A server names its writes as a link opens, and counts them with each heartbeat. A laptop's word doesn't count, or a thief could stop all covers.
+func (r *reliance) Trails(has func(bayou.Name) bool, count int) bool {
+	lacks := func(n bayou.Name) bool { return !has(n) }
+	return r.hasHold() && r.Links.Nearby.Find(func(l *Link) bool {
+		status := l.Peer.Status()
+		return r.isOwnServer(l) && (slices.ContainsFunc(l.Session.FirstTips(), lacks) || status.Commit == r.head() && int(status.Waiting) > count+lagWritesMax)
+	}) != nil
+}
+
 func (r *reliance) hasHold() bool {
 	return slices.ContainsFunc(r.Writes.Tables().Holds(), func(h *state.Hold) bool { return h.Site == r.Self.Site })
 }
