@@ -57,6 +57,23 @@ func ownHolds(r state.Reader, site string, w schema.Window) []*state.Hold {
 // coveredInTheWay returns a waiting covered booking whose slot an express copy could take by passing it. Its ticket
 // may have been shown that slot at another replica.
 func coveredInTheWay(view state.Reader, id string, req *Request) string {
+	return waitingInTheWay(view, req, func(b state.Booking) bool { return b.Version != id && view.Sure(b.Version) })
+}
+
+// outsiderInTheWay reports whether a refusal may rest on another site's waiting write, which the site's hold will reject.
+// A camp that is cut off has that hold as dormant. If the refusal stood, the hold would reject both writes.
+func (s Setting) outsiderInTheWay(view state.Reader, req *Request, res *schema.Result) bool {
+	noUnit := res.Outcome == schema.Rejected && (res.Cause == schema.CauseHeld || res.Cause == schema.CauseNoneNearby || res.Cause == schema.CauseOutOfService)
+	if !noUnit || s.Reach != CutOff && s.Reach != SeemsCutOff || s.SiteOf == nil || req.Ticketed {
+		return false
+	}
+	pending := *req
+	pending.Shown = Shown{Pending: true}
+	return waitingInTheWay(view, &pending, func(b state.Booking) bool { return cmp.Or(s.SiteOf(view.TakenBy(b.ID)), req.Site) != req.Site }) != ""
+}
+
+// waitingInTheWay returns a tentative booking that matches, and has a slot which the request may take in its site's holds.
+func waitingInTheWay(view state.Reader, req *Request, matches func(state.Booking) bool) string {
 	for _, s := range req.mayTake(view) {
 		units := []string{s.Resource}
 		if s.Choice == schema.AnyUnit {
@@ -66,7 +83,7 @@ func coveredInTheWay(view state.Reader, id string, req *Request) string {
 		}
 		for _, unit := range units {
 			for _, c := range view.Claims(unit, s.Window, claimsJudgedMax) {
-				if b, _ := view.Booking(c.Booking); b.Tentative && b.Version != id && view.Sure(b.Version) {
+				if b, _ := view.Booking(c.Booking); b.Tentative && matches(b) {
 					return c.Booking
 				}
 			}

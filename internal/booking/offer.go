@@ -20,6 +20,8 @@ type Setting struct {
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
 	// Entitled reports whether a hold will wait for a cover that this replica gives. If it is nil, any will.
 	Entitled func(*state.Hold) bool
+	// SiteOf returns the site of the waiting write with an id, or "". It may be nil.
+	SiteOf func(id string) string
 	// Heard names the session's earlier answers about a booking. It is nil unless the view may lack some.
 	Heard func(author, booking string) []bayou.Name
 	// Committed is the state under the view, if that is known.
@@ -60,7 +62,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	result, work = rs.Decide(view, w)
 	rs.merge.offer = offer{}
 	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == schema.CauseAboveLevel || res.Cause == schema.CauseForgotten ||
-		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, res, s) {
+		MayRepeatArchived(view, id, res.Cause) || s.outsiderInTheWay(view, req, res) || !req.record(view, name, res, s) {
 		req.Pend(view)
 		return "", work
 	}

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/replica/notes"
+	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
 
@@ -103,5 +105,34 @@ func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
 	}
 	if _, known := hq.census.Of("invented"); !known || !strings.Contains(string(post.Tail.Note(notes.Keeper)), "invented") {
 		t.Error("the true ones were not taken")
+	}
+}
+
+func TestADarkNeighbourDoesNotKeepACampFromItsOwnHold(t *testing.T) {
+	for rival, want := range map[string]schema.Outcome{"mill": schema.Booked, "e41": schema.Rejected} {
+		t.Run("the rival books at "+rival, func(t *testing.T) {
+			c := newHeldCamp(t, ridgeAndValley)
+			c.run(longLight)
+			c.cuts[sitesOf("valley", "office")] = true
+			c.link(false, longDark+longLight)
+			book := func(at string) Result {
+				m := c.machine(at)
+				r := booking.Request{Op: booking.Book, Keep: true, By: schema.Author{Name: at, Via: m.Credential}, Needs: []booking.Need{{Resource: "T-14", Window: schema.Window{Start: heldFrom, End: heldFrom + 60}}}}
+				call := m.submit(new(Session), Submission{ID: "app.by=" + at + ":1", Body: r.Encode()})
+				c.run(10 * time.Second)
+				return call.writes[0].answer
+			}
+			if book(rival); c.machine("post").db.log.FindTentative("app.by="+rival+":1") == nil {
+				t.Fatal("the rival's write has not reached the camp's server")
+			}
+			if answer := book("post"); (answer.Outcome == schema.Rejected) != (want == schema.Rejected) {
+				t.Errorf("the camp answers %v", answer.Outcome)
+			}
+			c.cuts[sitesOf("valley", "office")] = false
+			c.link(true, longLight)
+			if _, got := c.machine("hq").db.log.Tables().Booking("app.by=post:1"); got != (want == schema.Booked) {
+				t.Errorf("the camp's crew has the unit: %t", got)
+			}
+		})
 	}
 }

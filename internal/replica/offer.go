@@ -65,7 +65,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
 		sv: sv, call: c, out: out, scratch: c.scratch, open: c.scratch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
-		setting:  booking.Setting{Reach: sv.holds.Reach(), MayCover: sv.mayCover(c), Entitled: sv.holds.Entitled, Waits: c.Wait > 0},
+		setting:  booking.Setting{Reach: sv.holds.Reach(), MayCover: sv.mayCover(c), Entitled: sv.holds.Entitled, SiteOf: sv.siteOf, Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.clock.AcceptTime().Unix(), 1), math.MaxUint32)),
 	}
 	o.open = o.open && !sv.db.reception.isSure() // whatever the view says, the write will be rejected
@@ -95,6 +95,15 @@ func (sv *Service) mayCover(c *WriteCall) bool {
 	whole := sv.db.log.ParkedCount() == 0 // a parked write is in no view, and may have been covered
 	whole = whole && !sv.holds.Trails(sv.db.view.Has, sv.db.view.Len())
 	return !declared && whole && sv.holds.Current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
+}
+
+func (sv *Service) siteOf(id string) string {
+	if w := sv.db.log.FindTentative(id); w != nil {
+		if r := readable(w.Body); r != nil {
+			return r.Site
+		}
+	}
+	return ""
 }
 
 func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {
