@@ -25,7 +25,7 @@ type Voter struct {
 	Linked   bool   `json:"linked" doc:"To the replica that answers. A voter links to all others, and a camp to two."`
 	Commit   uint64 `json:"commit" doc:"Its highest commit, if it is linked."`
 
-	SlowDiskS float64 `json:"slow_disk_s,omitzero" doc:"At a voter: how long that one last waited for its disk, if its last three waits each took half a second or more."`
+	SlowDiskS float64 `json:"slow_disk_s,omitzero" doc:"At a voter: how long that one last waited for its disk, if its last three waits each took half a second or more. If its disk hangs, how long it has waited so far."`
 }
 
 // The values of a Voter's Standing.

@@ -247,7 +247,9 @@ func (a *Admin) tickRequests() {
 		if req.askAt = a.clock.now + askEvery; req.term != a.term {
 			req.term, req.refused = a.term, false // a new primary has yet to hear from everybody
 		}
-		if req.Op == Leave && a.leader == raft.None {
+		if req.Op == Leave && a.leader == raft.None && a.group.mayElect() {
+			req.refused = false // the stop itself may have begun this election, which takes as long as the disks do
+		} else if req.Op == Leave && a.leader == raft.None {
 			req.noteRefusal(noPrimary, a.clock.now)
 		} else if !a.leading() {
 			a.send(a.leader, encodeMessage(kindRequest, req.request))

@@ -371,7 +371,9 @@ func (v *voter) LoneSites() []Lone { v.listedLone++; return v.lone }
 func (v *voter) KnowsLone() bool { return len(v.lone) > 0 }
 
 func (v *voter) TakesPart(of Voter) bool {
-	return v.PrimaryOf(of) != "" && !slices.ContainsFunc(v.voters, func(o *voter) bool { return o.Voter == of && o.witnessing })
+	// One whose disk hangs still names a primary, since it follows by anti-entropy.
+	frozen := slices.ContainsFunc(v.voters, func(o *voter) bool { return o.Voter == of && o.diskFrozen && v.links[o.index].live != 0 })
+	return (frozen || v.PrimaryOf(of) != "") && !slices.ContainsFunc(v.voters, func(o *voter) bool { return o.Voter == of && o.witnessing })
 }
 
 func (v *voter) CommitAt(of Voter) bayou.CSN {

@@ -35,6 +35,8 @@ func (g *Group) Explain() string {
 		return fmt.Sprintf("This voter is fetching commits up to %d before it can follow the primary.", g.applier.wanted)
 	case g.leader != raft.None && (!g.Whole() || !g.recovery.held || g.durable < g.recovery.heldMark):
 		return "This voter is catching up with the commit group's log, and could not yet take another's place, so leave the other voters and their folders alone."
+	case g.leader != raft.None && g.roster.Votes(g.self) && !g.roster.Counts(g.self):
+		return "This voter is absent, and counts again once it keeps up with the primary. Until then it could not take another's place, so leave the other voters alone."
 	case g.leader != raft.None:
 		return ""
 	case !g.roster.Counts(g.self) && g.roster.Votes(g.self):
@@ -239,7 +241,7 @@ func (g *Group) Outlives() string {
 	}
 	outlives := func(lost func(Voter) bool) bool {
 		rest := slices.DeleteFunc(r.Present(), func(v Voter) bool {
-			return lost(v) || v != g.self && !g.host.TakesPart(v) || slices.Contains(g.loss.doubtful(), v)
+			return lost(v) || !g.takesPart(v) || slices.Contains(g.loss.doubtful(), v)
 		})
 		// A camp that loses its voter turns to another of the same office.
 		near := slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool {
@@ -273,6 +275,8 @@ func (g *Group) Outlives() string {
 	return said
 }
 
+func (g *Group) takesPart(v Voter) bool { return (v == g.self || g.host.TakesPart(v)) && !g.hangs(v) }
+
 func (g *Group) countSites() int {
 	sites := map[string]bool{}
 	for _, v := range g.roster.Voters {
@@ -285,7 +289,7 @@ func (g *Group) countSites() int {
 func (g *Group) CostOfStop() string {
 	r := g.roster
 	others := r.VotersBut([]Voter{g.self})
-	rest := slices.DeleteFunc(slices.Clone(others), func(v Voter) bool { return !g.host.TakesPart(v) })
+	rest := slices.DeleteFunc(slices.Clone(others), func(v Voter) bool { return !g.takesPart(v) })
 	switch {
 	case !r.Counts(g.self) || g.log.InForce(r).Suffices(quorum.SetOf(rest...)):
 		return ""

@@ -211,8 +211,13 @@ func (c *cluster) majorityStaysWithout(other *voter) bool {
 }
 
 // removeGone does what an administrator would, in a group that has healed but for its dead.
+// It goes by the roster of the voter that is asked, since all may have crashed before they had kept a later one.
 func (c *cluster) removeGone() {
-	if len(c.goneVoters()) == 0 {
+	goneAt := func(at *voter) []*voter {
+		return slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return !v.gone || !at.group.roster.Has(v.Voter) })
+	}
+	mayBeAsked := func(v *voter) bool { return v.group != nil && c.roster.Votes(v.Voter) && len(goneAt(v)) > 0 }
+	if !slices.ContainsFunc(c.voters, mayBeAsked) {
 		return
 	}
 	for _, v := range c.voters {
@@ -221,9 +226,12 @@ func (c *cluster) removeGone() {
 		}
 	}
 	c.run(2 * declarationLasts)
-	if gone := c.goneVoters(); len(gone) > 0 {
-		at := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.leaving && c.roster.Votes(v.Voter) })
-		c.voters[at].mustAsk(RemoveLost, commaNames(gone...))
+	at := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.leaving && mayBeAsked(v) })
+	if at < 0 {
+		at = slices.IndexFunc(c.voters, mayBeAsked)
+	}
+	if at >= 0 {
+		c.voters[at].mustAsk(RemoveLost, commaNames(goneAt(c.voters[at])...))
 	}
 }
 

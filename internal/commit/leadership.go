@@ -15,6 +15,7 @@ import (
 // A leadership is what a voter keeps track of while it leads a term.
 type leadership struct {
 	*seat
+	began     time.Duration
 	termStart uint64    // index of its first entry
 	proposed  uint64    // of its last proposal
 	changed   uint64    // of its last roster
@@ -26,13 +27,14 @@ type leadership struct {
 	leaving map[uint64]bool          // the members that are about to stop
 	tendAt  time.Duration
 
-	applied  [2]uint64 // the index that it had applied at the last two samples, the older first
+	applied  [fitSamples]uint64 // the index that it had applied at the last samples, the latest first
 	sampleAt time.Duration
 
 	disks diskTrial
 
 	heir      uint64 // to whom it is handing over, until heirUntil
 	heirUntil time.Duration
+	heirTold  bool // to campaign
 }
 
 func newLeadership(s *seat) *leadership {
@@ -47,7 +49,7 @@ func (l *leadership) reset() {
 	clear(l.busyAt)
 	clear(l.leaving)
 	if l.leading() {
-		l.termStart = l.log.Last().Index
+		l.began, l.termStart = l.clock.now, l.log.Last().Index
 	}
 }
 
@@ -62,6 +64,12 @@ func (l *leadership) hear(member uint64) { l.heardAt[member] = l.clock.now }
 func (l *leadership) noteBusy(member uint64) { l.busyAt[member] = l.clock.now }
 
 func (l *leadership) noteLeaving(member uint64) { l.leaving[member] = true }
+
+// lastSign returns when a member last showed that it follows this leader.
+func (l *leadership) lastSign(member uint64) (at time.Duration, answered bool) {
+	at, answered = l.heardAt[member]
+	return max(at, l.busyAt[member]), answered
+}
 
 // forget follows the end of a member's link, or its restart.
 func (l *leadership) forget(member uint64) {
@@ -108,44 +116,60 @@ func (l *leadership) confirm(voter uint64) *marker {
 	return m
 }
 
-// takeHeir returns the heir once, when it holds the whole log.
-func (l *leadership) takeHeir(held matches) (heir uint64) {
-	if held.of(l.heir) == l.log.Last().Index {
-		heir, l.heir = l.heir, raft.None
-	}
-	return heir
-}
-
 // A member is fit if the leader has just heard from it, and it lacks only a few of the commits, or only
-// recent ones: a busy primary makes many in one round trip to a far office.
+// recent ones: a busy primary makes many in one round trip to a far office, or in one sync of a slow disk.
 const (
 	fitSilenceMax = electionTimeoutMin
 	fitLagMax     = 32
 	fitLagTime    = time.Second
+	fitSamples    = 12
 )
 
 func (l *leadership) sample(applied uint64) {
 	if l.clock.due(&l.sampleAt, fitLagTime) {
-		l.applied = [2]uint64{l.applied[1], applied}
+		copy(l.applied[1:], l.applied[:])
+		l.applied[0] = applied
 	}
 }
 
-// fit returns the members that the leader can count on just now.
-func (l *leadership) fit(held matches, applied uint64) quorum.Set {
+// fit returns the members that the leader can count on just now. An absent voter gets no allowance
+// for a disk so slow that the leader would soon go on without it again.
+func (l *leadership) fit(held matches, applied uint64, syncTime func(Voter) time.Duration) quorum.Set {
 	return func(key trust.KeyID) bool {
+		v, _ := l.roster.WithID(idOf(key))
+		wait := syncTime(v)
+		if wait >= diskPatience && !l.roster.Counts(v) {
+			wait = 0
+		}
+		recent := l.applied[min(1+int((wait+fitLagTime-1)/fitLagTime), fitSamples-1)]
 		heardAt, heard := l.heardAt[idOf(key)]
 		match := held.of(idOf(key))
-		return key == l.self.Key || heard && !l.leaving[idOf(key)] && l.clock.now-heardAt <= fitSilenceMax && match != 0 && (match+fitLagMax >= applied || match > max(l.applied[0], l.termStart))
+		return key == l.self.Key || heard && !l.leaving[idOf(key)] && l.clock.now-heardAt <= fitSilenceMax && match != 0 && (match+fitLagMax >= applied || match > max(recent, l.termStart))
 	}
 }
 
-// handingOver reports whether this leader makes no entries, so that its heir can catch up and win.
-func (l *leadership) handingOver() bool { return l.clock.now < l.heirUntil }
+// handingOver reports whether this leader makes no entries, so that its heir can catch up and win. It leads on if that falls silent.
+func (l *leadership) handingOver() bool {
+	if l.clock.now >= l.heirUntil {
+		return false
+	}
+	at, answered := l.lastSign(l.heir)
+	return answered && l.lenientNow()-at <= fitSilenceMax
+}
 
-// beginHandOver stops taking proposals, until the heir's log is up to date and it has been
-// told to campaign. If that takes longer than an election timeout, this voter leads on.
-func (l *leadership) beginHandOver(heir Voter) {
-	l.heir, l.heirUntil = heir.ID(), l.clock.now+electionTimeoutMin
+// beginHandOver stops taking proposals, until the heir's log is up to date and it has campaigned.
+func (g *Group) beginHandOver(heir Voter) {
+	l := g.leadership
+	l.heir, l.heirTold, l.heirUntil = heir.ID(), false, l.clock.now+answerPatience+2*g.syncTime(heir)
+}
+
+// takeHeir returns the heir once, when it holds the whole log. An entry made before its request for votes has come would cost it the election.
+func (l *leadership) takeHeir(held matches) (heir uint64) {
+	if l.heirTold || held.of(l.heir) != l.log.Last().Index {
+		return raft.None
+	}
+	l.heirTold, l.heirUntil = true, l.clock.now+roundTripMax
+	return l.heir
 }
 
 // matchOf returns what the leader believes that a follower holds. Links are FIFO, so by

@@ -7,7 +7,6 @@ import (
 
 	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
-	"emberline/internal/trust"
 )
 
 // A decided roster is true whoever tells of it, so a voter goes by the newest that it
@@ -87,11 +86,7 @@ func (g *Group) ratify() {
 
 func (g *Group) callRoll() roll {
 	held := g.raft.matches()
-	slow := func(key trust.KeyID) bool {
-		v, _ := g.roster.WithID(idOf(key))
-		return g.leadership.stays(key) && g.SlowDisk(v) > 0 && held.of(v.ID()) != 0
-	}
-	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, slow: slow, siteOf: g.host.SiteOf}
+	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index, g.syncTime), staying: g.leadership.stays, siteOf: g.host.SiteOf}
 }
 
 // tendRoster makes the changes that need no administrator.
@@ -125,6 +120,6 @@ func (g *Group) carryOut(d decision) {
 	case d.next.Epoch != 0:
 		g.proposeRoster(d.next)
 	case d.heir != Voter{}:
-		g.leadership.beginHandOver(d.heir)
+		g.beginHandOver(d.heir)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// A primary hands over once it has been outpaced for outpacedFor, be it before its election. Leading may be what has slowed it, so it goes on
 	// giving that pace for paceKeptFor, or the post would go round and round.
 	outpacedFor, paceKeptFor = 1500 * time.Millisecond, time.Minute
+	// paceOfSlowDisk is given in the same way by one that has handed over because of its disk, however fast it applies.
+	paceOfSlowDisk = time.Second
 	// outpacedDelay puts its campaign after the turns of all the others.
 	outpacedDelay = 250 * time.Millisecond
 )
@@ -53,6 +55,8 @@ func (p *pacer) tick(c *clock) {
 	p.commits, p.took = 0, 0
 }
 
+func (p *pacer) keep(pace, now time.Duration) { p.kept, p.keptUntil = pace, now+paceKeptFor }
+
 // told returns the pace by which the others are to judge this voter.
 func (p *pacer) told(now time.Duration) time.Duration {
 	if p.pace != 0 && now < p.keptUntil {
@@ -68,7 +72,8 @@ func (g *Group) outpacers() []Voter {
 	faster := slices.DeleteFunc(g.roster.Present(), func(v Voter) bool {
 		_, heard := g.loss.reportOf(v)
 		quicker := heard && paceOf(v) != 0 && 100*paceOf(v) < fasterPercent*g.pacer.pace && g.host.CommitAt(v)+lagMin > own
-		return v == g.self || !quicker && !(g.applier.lags() && g.host.CommitAt(v) > own+lagMin)
+		slowDisk := g.SlowDisk(v) > 0 || heard && paceOf(v) >= paceOfSlowDisk
+		return v == g.self || slowDisk || !quicker && !(g.applier.lags() && g.host.CommitAt(v) > own+lagMin)
 	})
 	slices.SortStableFunc(faster, func(a, b Voter) int { return cmp.Compare(paceOf(a), paceOf(b)) })
 	return faster
@@ -95,11 +100,15 @@ func (g *Group) tickPace() {
 	if !g.leading() || len(heirs) == 0 {
 		return
 	}
-	heirs = among(heirs, g.callRoll().fit)
+	r := g.callRoll()
+	if heirs = among(heirs, r.fit); !r.Suffices(r.fit) {
+		return // no heir could be elected, and a failover may be due
+	}
 	settled := g.log.Hard().GetCommit() >= max(g.leadership.termStart, g.leadership.changed) && g.tally.from.Epoch == g.roster.Epoch
 	if len(heirs) > 0 && settled && !g.provisional() && !g.leadership.handingOver() && (g.LeadTerm() == 0 || now-p.keptUpAt >= outpacedFor) {
 		g.logger.Warn("handing over, since this voter's machine is slow", "to", heirs[0].Name, "commit_takes", p.pace)
-		p.kept, p.keptUntil, p.keptUpAt = p.pace, now+paceKeptFor, now
-		g.leadership.beginHandOver(heirs[0])
+		p.keep(p.pace, now)
+		p.keptUpAt = now
+		g.beginHandOver(heirs[0])
 	}
 }

@@ -132,7 +132,7 @@ func TestALeaderThatLagsHandsOverBeforeItHasCaughtUp(t *testing.T) {
 		primary.propose(lagMin)
 	}
 	c.run(time.Second)
-	primary.group.leadership.beginHandOver(slow.Voter)
+	primary.group.beginHandOver(slow.Voter)
 	c.await("the slow voter to lead", func() bool { return c.primary() == slow })
 	c.await("another primary", func() bool { return c.primary() != nil && c.primary().group.LeadTerm() != 0 })
 	if slow.Commit() >= 2*lagMin {

@@ -43,6 +43,8 @@ type report struct {
 	Lone      []Lone        `cbor:",omitempty"` // now and then; see loneLists
 	Pace      time.Duration `cbor:",omitempty"` // see pace.go
 
+	Hung time.Duration `cbor:",omitempty"` // how long it has waited for a disk that has stalled; release 0.4.0 doesn't send it
+
 	// Release 0.4.0 sends none of these. See cold.go.
 	Cold     doubt     `cbor:",omitempty"`
 	Proposed bayou.CSN `cbor:",omitempty"` // the last in its log, while it has no primary
@@ -74,7 +76,8 @@ type reporter struct {
 func (g *Group) tickReport() {
 	l := g.loss
 	asked := l.inForce() || g.forcing()
-	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() && g.syncs.slow() == 0 && g.pacer.pace == 0 || !g.clock.due(&l.reporter.dueAt, askEvery) {
+	diskIsSound := g.syncs.slow() == 0 && !g.unsaved.stalled(g.diskNow())
+	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() && diskIsSound && g.pacer.pace == 0 || !g.clock.due(&l.reporter.dueAt, askEvery) {
 		return
 	}
 	if asked && g.leader == raft.None && !l.savingHistory() {
@@ -105,6 +108,9 @@ func (g *Group) report() report {
 	r.KnowsLone, r.Cold = g.host.KnowsLone(), undoubted
 	r.Offered, r.OfferedBy = g.host.Offered()
 	r.SlowDisk, r.Pace = g.syncs.slow(), g.pacer.told(g.clock.now)
+	if g.unsaved.stalled(g.diskNow()) {
+		r.Hung = g.unsaved.waited(g.clock.now)
+	}
 	if g.rosterKept() {
 		r.Voters = g.decided.Voters
 	}

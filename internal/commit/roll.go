@@ -24,7 +24,6 @@ type roll struct {
 	held    matches
 	fit     quorum.Set // the members that the primary can count on
 	staying quorum.Set // and those that it soon may
-	slow    quorum.Set // those of them whose disks are slow, so that they never catch up while others commit
 	siteOf  func(Voter) string
 }
 
@@ -177,7 +176,6 @@ func (r roll) handOver(to Voter) decision {
 // which takes no arbiters. While they need one that is catching up, it has to wait.
 func (r roll) leave(v Voter) decision {
 	mayGoOn := func(rest quorum.Set) bool { return r.goesOnWith(r.Keeping(rest), rest) }
-	fitOrSlow := func(key trust.KeyID) bool { return r.fit(key) || r.slow(key) }
 	heir := r.handOver(Voter{}).heir
 	switch {
 	case v == r.primary && heir != Voter{}:
@@ -186,8 +184,6 @@ func (r roll) leave(v Voter) decision {
 		return decision{granted: true}
 	case v != r.primary && mayGoOn(r.fit):
 		return decision{next: r.Keeping(r.fit)}
-	case v != r.primary && mayGoOn(fitOrSlow):
-		return decision{next: r.Keeping(fitOrSlow)}
 	case mayGoOn(r.staying):
 		return decision{}
 	}

@@ -61,8 +61,10 @@ func (t *diskTrial) tick(now time.Duration, last, own uint64, others []Voter, he
 	*t = diskTrial{index: last + 1, leads: leads}
 }
 
-func (t *diskTrial) wonBy(v Voter) bool {
-	return t.leads[v].entries >= slowRun && t.leads[v].waited >= slowFor
+// wonBy also goes by the one entry that is being timed, since a disk that hangs never ends that.
+func (t *diskTrial) wonBy(v Voter, now time.Duration) bool {
+	took, timed := t.took[v]
+	return t.leads[v].entries >= slowRun && t.leads[v].waited >= slowFor || timed && now-t.began >= max(slowFor, slowFactor*took)
 }
 
 func (g *Group) tickDiskTrial() {
@@ -73,18 +75,41 @@ func (g *Group) tickDiskTrial() {
 	others := slices.DeleteFunc(r.Present(), func(v Voter) bool { return v == g.self })
 	trial.tick(g.clock.now, g.log.Last().Index, r.held.of(g.self.ID()), others, r.held)
 	// If commits would wait for a slow disk anyway, so would the election, and nothing would be gained.
-	faster := slices.DeleteFunc(others, func(v Voter) bool { return !trial.wonBy(v) || !r.fit(v.Key) })
+	faster := slices.DeleteFunc(others, func(v Voter) bool { return !trial.wonBy(v, g.clock.now) || !r.fit(v.Key) })
 	if r.Suffices(quorum.SetOf(faster...)) && g.mayChange() {
 		g.logger.Warn("handing over, since this voter's disk is slow", "to", faster[0].Name)
 		*trial = diskTrial{}
-		g.leadership.beginHandOver(faster[0])
+		g.pacer.keep(paceOfSlowDisk, g.clock.now)
+		g.beginHandOver(faster[0])
 	}
 }
 
-// SlowDisk returns how long a voter last waited for its disk, if it has lately said that its disk is slow. Otherwise it returns zero.
+// SlowDisk returns how long a voter last waited for its disk, or still waits, if it has lately said that its disk is slow or hangs. Otherwise it returns zero.
 func (g *Group) SlowDisk(v Voter) time.Duration {
 	if r, heard := g.loss.reportOf(v); heard {
-		return r.SlowDisk
+		return max(r.SlowDisk, r.Hung)
 	}
 	return 0
+}
+
+// hangs reports whether a voter has lately said that it takes no part until its disk answers.
+func (g *Group) hangs(v Voter) bool {
+	r, heard := g.loss.reportOf(v)
+	return heard && r.Hung != 0
+}
+
+// syncTime is what to allow for a voter's disk. Nothing is gained by waiting for one that hangs.
+func (g *Group) syncTime(v Voter) time.Duration {
+	if g.hangs(v) {
+		return 0
+	}
+	return g.SlowDisk(v)
+}
+
+// LongestSync returns what to allow for each step that may need any voter's disk. It is zero unless one is slow.
+func (g *Group) LongestSync() (longest time.Duration) {
+	for _, v := range g.roster.Voters {
+		longest = max(longest, g.syncTime(v))
+	}
+	return longest
 }

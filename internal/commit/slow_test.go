@@ -61,3 +61,53 @@ func TestPrimaryKeepsItsPostUnlessAnotherDiskIsClearlyFaster(t *testing.T) {
 		})
 	}
 }
+
+// The slow spell has earned it 40 s of patience.
+func TestPrimaryWhoseDiskHangsAfterBeingSlowHandsOver(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, _ := c.settle()
+	each(c.voters, func(v *voter) { v.diskDelay = 3 * time.Second })
+	c.run(20 * time.Second)
+	each(c.voters, func(v *voter) { v.diskDelay = 0 })
+	c.run(7 * time.Second)
+	primary.diskFrozen = true
+	if took := c.await("another primary", func() bool { return c.primary() != nil && c.primary() != primary }); took > slowFor+time.Second {
+		t.Errorf("it handed over after %v", took)
+	}
+}
+
+func TestThePostDoesNotBounceBetweenASlowDiskAndSlowProcessors(t *testing.T) {
+	for name, onlyWhileLeading := range map[string]bool{"always slow": false, "slow while it leads": true} {
+		c := newCluster(t, 3, 1)
+		fast, others := c.settle()
+		term := fast.group.term
+		fast.commitTime, others[0].commitTime, others[1].commitTime = 5*time.Microsecond, 20*time.Microsecond, 20*time.Microsecond
+		c.watch = func() {
+			if fast.diskDelay = 0; !onlyWhileLeading || fast.group.leading() {
+				fast.diskDelay = time.Second
+			}
+		}
+		if c.run(40 * time.Second); c.primary() == nil || c.primary().group.term != term+1 {
+			t.Errorf("%s: the term went from %d to %d", name, term, fast.group.term)
+		}
+	}
+}
+
+func TestFailoverTakesOneElectionThoughItNeedsASlowDisk(t *testing.T) {
+	for i := range 4 {
+		c := newCluster(t, 3, 1)
+		primary, others := c.settle()
+		others[i%2].diskDelay = 2 * time.Second
+		c.run(15 * time.Second)
+		if i >= 2 { // so that the slow voter could win too
+			c.proposing = false
+			c.await("equal logs", func() bool { return others[0].group.log.Last() == others[1].group.log.Last() })
+		}
+		term := primary.group.term
+		primary.crash()
+		took := c.await("a primary", func() bool { return c.primary() != nil && c.primary().group.LeadTerm() != 0 })
+		if got := c.primary().group.term; got > term+1 || took > 5*others[i%2].diskDelay {
+			t.Errorf("it took %d terms and %v", got-term, took)
+		}
+	}
+}

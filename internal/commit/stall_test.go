@@ -126,3 +126,33 @@ func TestFollowerWhoseDiskHangsSteadilyNamesNoPrimary(t *testing.T) {
 	v.diskFrozen = false
 	c.settle()
 }
+
+func TestNoVoterCountsOnOneWhoseDiskHangs(t *testing.T) {
+	c := newOffices(t, []int{1, 1, 1}, 0, 1)
+	primary, others := c.settle()
+	hung, sound := others[0], []*voter{primary, others[1]}
+	hung.diskFrozen = true
+	c.run(diskPatience + time.Second)
+	for _, v := range sound {
+		if g := v.group; !strings.HasPrefix(g.Outlives(), "the loss of "+hung.site+", but not") {
+			t.Errorf("%s outlives %q", v.name, g.Outlives())
+		}
+		if g := v.group; g.CostOfStop() == "" || g.SlowDisk(hung.Voter) < diskPatience {
+			t.Errorf("%s gives that disk %v, and its own stop the cost %q", v.name, g.SlowDisk(hung.Voter), g.CostOfStop())
+		}
+	}
+	hung.diskFrozen = false
+	c.await("it to count again", func() bool { return strings.HasPrefix(primary.group.Outlives(), "the loss of any one voter") })
+}
+
+// An operator would go on to the other office.
+func TestVoterSaysSoWhileItIsAbsent(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 2, 1)
+	v := c.office(2)[0]
+	v.mustAsk(Leave, "")
+	c.distance = 100 * time.Millisecond
+	v.restart()
+	if c.await("it to name no stall", func() bool { return v.group.Explain() == "" }); len(c.roster.Absent) > 0 {
+		t.Error("it names no stall, and is absent")
+	}
+}

@@ -30,6 +30,7 @@ type ballot struct {
 	request *pb.Message // for the votes
 	askedAt time.Duration
 	votes   []Voter
+	denied  []Voter // that have refused in this term
 	refused []Voter // absent voters that run, and withhold their votes
 	split   bool    // another voter campaigns in the same term
 
@@ -47,9 +48,14 @@ func (t *tally) inForce() quorum.Joint { return t.log.InForce(t.from) }
 func (t *tally) askForVotes(m *pb.Message) {
 	now := t.clock.now
 	t.ballot = ballot{from: t.roster, request: m, askedAt: now, ackedAt: now, votes: []Voter{t.self}, kept: map[uint64]uint64{}, heardAt: map[uint64]time.Duration{}}
+	t.askTheRest()
+}
+
+// askTheRest sends it to those that have yet to answer. One that was recovering has dropped it.
+func (t *tally) askTheRest() {
 	for _, v := range t.roster.Members() {
-		if v != t.self && slices.ContainsFunc(t.inForce(), func(r Roster) bool { return r.Votes(v) }) {
-			request := proto.CloneOf(m)
+		if !slices.Contains(t.votes, v) && !slices.Contains(t.denied, v) && slices.ContainsFunc(t.inForce(), func(r Roster) bool { return r.Votes(v) }) {
+			request := proto.CloneOf(t.request)
 			request.To = new(v.ID())
 			t.send(v.ID(), encodeRaft(request, t.from.Epoch))
 		}
@@ -109,8 +115,11 @@ func (g *Group) tell(m *pb.Message) {
 		g.tally.askForVotes(m)
 	case pb.MsgHeartbeat:
 		heard := func(key trust.KeyID) bool {
-			at, answered := g.leadership.heardAt[idOf(key)]
-			return key == g.self.Key || answered && max(at, g.leadership.busyAt[idOf(key)])+g.slack > g.tally.answeredAt
+			if at, answered := g.leadership.lastSign(idOf(key)); answered {
+				return at+g.slack > g.tally.answeredAt
+			}
+			// A vote counts until the answer to the first heartbeat can have come.
+			return key == g.self.Key || g.clock.now-g.leadership.began < roundTripMax && g.tally.voters()(key) && quorum.SetOf(g.linked...)(key)
 		}
 		if g.roster.Counts(g.self) && (g.tally.inForce().Suffices(heard) || g.failover.awaitsArbiters(heard)) {
 			g.tally.noteAnswered()
@@ -133,6 +142,8 @@ func (t *tally) note(from Voter, m *pb.Message, epoch uint64) {
 	t.kept[from.ID()], t.heardAt[from.ID()] = epoch, t.clock.now
 	if m.GetType() == t.responseType() && !m.GetReject() && !slices.Contains(t.votes, from) {
 		t.votes = append(t.votes, from)
+	} else if m.GetType() == pb.MsgVoteResp && m.GetReject() && !slices.Contains(t.denied, from) {
+		t.denied = append(t.denied, from)
 	}
 }
 

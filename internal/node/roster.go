@@ -153,10 +153,10 @@ type Unfinished string
 func (u Unfinished) Error() string { return string(u) }
 
 const (
-	// leavePatience bounds how long a voter puts off its stop while another is catching up.
-	// Beside a slow disk it has twice that, since its absence takes several syncs there.
-	leavePatience = 10 * time.Second
-	// heirPatience bounds how long a primary then waits for its successor to commit the writes that were waiting here.
+	// leavePatience bounds how long a voter puts off its stop while another is catching up. A handover and an absence also take
+	// up to leaveSyncs waits for a slow disk. leavePatienceMax keeps the whole stop within the 90 s that systemd allows.
+	leavePatience, leaveSyncs, leavePatienceMax = 10 * time.Second, 8, time.Minute
+	// heirPatience bounds how long a primary then waits for its successor to commit the writes that were waiting here, beyond one such wait.
 	heirPatience = 2 * time.Second
 )
 
@@ -164,30 +164,33 @@ const (
 func (sh *shell) prepareStop() {
 	var group *commit.Group
 	var waiting []bayou.Name
-	patience := leavePatience
 	sh.look(func(r replica.Reporter) {
 		if log, g := r.Inspect(); g != nil && g.Roster().Votes(VoterOf(sh.cfg.Identity)) && len(g.Roster().Voters) > 1 {
 			if group = g; g.LeadTerm() != 0 {
 				waiting = log.Tips()
-			}
-			if slices.ContainsFunc(g.Roster().Voters, func(v commit.Voter) bool { return g.SlowDisk(v) > 0 }) {
-				patience *= 2
 			}
 		}
 	})
 	if group == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	if err := sh.changeGroup(ctx, commit.Leave, "", nil); err != nil {
+	// In an idle cluster, a disk shows how slow it is only once the stop has begun.
+	var sync time.Duration
+	err := context.DeadlineExceeded
+	for spent := time.Duration(0); errors.Is(err, context.DeadlineExceeded) && spent < min(leavePatience+leaveSyncs*sync, leavePatienceMax); spent += leavePatience {
+		ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
+		err = sh.changeGroup(ctx, commit.Leave, "", nil)
+		cancel()
+		sh.look(func(replica.Reporter) { sync = group.LongestSync() })
+	}
+	if err != nil {
 		var cost string
 		if sh.look(func(replica.Reporter) { cost = group.CostOfStop() }); cost != "" {
 			sh.cfg.Log.Warn("stopping, though the other voters need this one", "cost", cost, "err", err)
 			return
 		}
 	}
-	ctx, cancel = context.WithTimeout(context.Background(), heirPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), heirPatience+min(sync, leavePatience))
 	defer cancel()
 	if err := sh.poll(ctx, func(r replica.Reporter) (bool, error) { return r.Unsettled(waiting) == 0, nil }); err != nil {
 		sh.cfg.Log.Warn("stopping without a complete handover", "err", err)
