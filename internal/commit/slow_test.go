@@ -111,3 +111,15 @@ func TestFailoverTakesOneElectionThoughItNeedsASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrimaryWithSlowProcessorsDoesNotHandOverToASlowDisk(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, others := c.settle()
+	term := primary.group.term
+	others[0].diskDelay = time.Second
+	c.run(10 * time.Second)
+	primary.commitTime, others[0].commitTime, others[1].commitTime = 20*time.Microsecond, 5*time.Microsecond, 20*time.Microsecond
+	if c.run(10 * time.Second); primary.group.term != term {
+		t.Errorf("the term went from %d to %d", term, primary.group.term)
+	}
+}
