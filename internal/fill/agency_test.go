@@ -3,6 +3,7 @@ package fill
 import (
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -121,5 +122,27 @@ func TestOneOwnersCostlyConditionsGetABoundedShareOfTheWork(t *testing.T) {
 	}
 	if len(offers[0].Parts) > 0 {
 		t.Errorf("a request that needs more than its budget is offered %v", offers[0].Parts)
+	}
+}
+
+func TestAListFoldsNoNameThatItIsNotChargedFor(t *testing.T) {
+	const requests, keyBytes = 5000, 2000 // more than package fold remembers
+	o := newOffice(t)
+	o.book("taken", "", "A", 10, 20)
+	for n := range requests {
+		o.book("", fmt.Sprint(strings.Repeat("\ufdfa", 64), n), "A", 10, 20)
+	}
+	work := 0
+	o.SetMeter(func(more int) { work += more })
+	list := func() { o.Unfilled(state.UnfilledFilter{}, 1, paging.Cursor{}, 10) }
+	if list(); work < requests*keyBytes {
+		t.Errorf("the list that has indexed all those names was charged %d", work)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	list()
+	runtime.ReadMemStats(&after)
+	if made := after.TotalAlloc - before.TotalAlloc; made > requests*keyBytes {
+		t.Errorf("a page of ten has made %d bytes, as if it had folded every name again", made)
 	}
 }

@@ -8,4 +8,4 @@
 
 **Fix.** Lists find an incident by the key that was stored with the owner. Wherever a read still folds a name, it is charged the length of the key (`fold.Cost`). The index of shortages is shared and can't pause within a batch, so the batch's names are folded and charged first.
 
-**Tests.** `TestNoRouteDoesMuchInOneTurnAtTheLock`.
+**Tests.** `TestAListFoldsNoNameThatItIsNotChargedFor`. The test that walks the routes does not notice if the charge is taken out, since folding allocates few objects.
