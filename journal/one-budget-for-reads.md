@@ -23,7 +23,26 @@ A request keeps its place until it has its answer, not just while it has a snaps
 
 ## How it is tested
 
-`TestNoRouteDoesMuchInOneTurnAtTheLock` gives each route its costliest request, at a voter and at a camp with a backlog. A meter can't show work that it was never told of, so the test also counts the objects that each turn allocates. Work that is neither reported nor allocates still escapes it. Its first run found that a stream spelt out 16 large plans in one turn.
+`TestNoRouteDoesMuchInOneTurnAtTheLock` gives each route its costliest request, at a voter and at a camp with a backlog. A meter can't show work that it was never told of, so the test also counts the objects that each turn allocates. Work that is not reported and allocates little still escapes it: it fails if a condition's charge is taken out, but not if that for folding is. Its first run found that a stream spelt out 16 large plans in one turn.
+
+## The figures
+
+`emberlab bench readers` has eight readers open each view, at 2 million bookings, and at a camp with 200,000 waiting. **The aim of 100 ms at p99 has not been shown.** Every run shared 32 cores with other work, at a load of 30 to 70, so they say more about each other than about a quiet machine. Each is one run.
+
+| The worst view's p99 to an acknowledgement | voter | camp |
+|-|-|-|
+| With the budget alone | 885 ms | 1,151 ms |
+| Heavy turns one at a time, half the slice, snapshots that share their rows, and the watcher in slices | 248 | 363 |
+| Shorter turns for the log and the backlog, and scans charged what they cost | 177 | 166 |
+| In that last run, with no readers | 18 | 33 |
+
+The changes within a row were not timed apart. After the first row, only the readers of *Bookings* followed an owner who has all the bookings, which accounts for some of the gain.
+
+The last run had `--no-model --quick --duration 8s --cap-memory --open-files 1024`, and a load of 70 and then 33. The voter's peak was 643 MB, and the camp server's 635 MB. With 256 open files the voter stayed up, but hung up on some connections, as it is meant to, and that ends the benchmark.
+
+In that run all eight readers gave up on *Unfilled* and *Incidents*, and half on *Limits*. Each of those reads every booking of the season at random, which took about half a microsecond for each.
+
+**We first guessed that the counted work was the time.** But a record at random cost several times its charge, and a scan that built an index ten times. A snapshot of the backlog, which nobody had timed, took tens of milliseconds.
 
 ## What it costs
 
