@@ -12,8 +12,8 @@ import (
 // A book may name bookings and holds to divert. The merge then takes no notice of them, and only
 // those that are in the way of the slots that it grants are displaced.
 
-// displace returns the rows of the named bookings that are in the way of some slots, as the book leaves them.
-func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []schema.Slot) (displaced []schema.Row) {
+// displace returns the rows of the named bookings that are in the way of some slots, as the book leaves them but for their versions.
+func (rs *Rules) displace(r state.Reader, req *Request, slots []schema.Slot) (displaced []schema.Row) {
 	for _, id := range req.Divert {
 		row, _ := r.Row(id)
 		taken := without(row.Slots, without(row.Slots, slots))
@@ -26,7 +26,7 @@ func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []
 			first := slices.MinFunc(taken, func(a, b schema.Slot) int { return cmp.Compare(a.Start, b.Start) })
 			row.Slots = before(row.Slots, min(rs.merge.moment, first.Start))
 		}
-		if row.Version = w.ID; row.Status != schema.StatusCancelled {
+		if row.Status != schema.StatusCancelled {
 			row.Status = schema.StatusDiverted
 		}
 		displaced = append(displaced, row)

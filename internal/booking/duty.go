@@ -59,13 +59,35 @@ func (d *dutyCheck) passed(reach schema.Window, added ...schema.Slot) *register.
 	return nil
 }
 
-// overLimit reports whether a duty limit keeps the request from a slot that is free.
+// overLimit reports whether a duty limit keeps the request from a slot that is free. What a divert leaves of other bookings
+// depends on whether it gets all that it was shown. So the first slot that departs from that has the earlier ones checked again.
 func (m *merge) overLimit(slot schema.Slot) bool {
+	req, n := m.req, len(m.slots)
+	if req.Override != "" {
+		return false
+	} else if len(req.Divert) == 0 {
+		return m.passesLimit(slot, m.slots, nil)
+	}
+	granted, shown := append(slices.Clip(m.slots), slot), req.Shown.Slots
+	if n < len(shown) && schema.SameSlots(granted, shown[:n+1]) {
+		granted = shown
+	} else if n <= len(shown) && schema.SameSlots(m.slots, shown[:n]) {
+		for i, earlier := range m.slots {
+			if m.passesLimit(earlier, m.slots[:i], granted) {
+				return true
+			}
+		}
+	}
+	return m.passesLimit(slot, m.slots, granted)
+}
+
+// passesLimit checks one slot beside those of the earlier needs. The bookings that the request names count as a grant of some slots would leave them.
+func (m *merge) passesLimit(slot schema.Slot, earlier, granted []schema.Slot) bool {
 	r, req, d := m.reader, m.req, &m.duty
-	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 || req.Override != "" || m.stands(slot) {
+	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 || req.stands(r, slot, m.held) {
 		return false
 	}
-	added := m.added(slot)
+	added := m.added(slot, earlier)
 	if len(added) == 0 {
 		return false
 	}
@@ -73,33 +95,36 @@ func (m *merge) overLimit(slot schema.Slot) bool {
 	for _, s := range added {
 		span = span.Spanning(s.Window)
 	}
-	displaced, worked := m.displacedBy(slot)
+	var displaced []string
+	var left []schema.Slot
+	if len(req.Divert) > 0 {
+		for _, row := range m.rules.displace(r, req, granted) {
+			displaced, left, m.mended = append(displaced, row.ID), append(left, row.Slots...), true
+		}
+	}
 	reach := d.read(r, slot.Resource, span, req.self(), displaced)
 	d.add(slot.Resource, m.kept...)
 	d.add(slot.Resource, slot)
-	d.add(slot.Resource, m.slots...)
-	d.add(slot.Resource, worked...)
+	d.add(slot.Resource, earlier...)
+	d.add(slot.Resource, left...)
 	work := workPerDutyCheck + len(d.times)*len(d.limits)*len(added)/timesPerWork
 	m.Charge(work, work)
 	return d.passed(reach, added...) != nil
 }
 
-// stands reports whether a slot was shown to a crew that has been promised it, or has begun to work what it was shown.
-func (m *merge) stands(slot schema.Slot) bool {
-	shown := &m.req.Shown
-	if !liesWithin(slot, shown.Slots) {
-		return false
-	}
-	return shown.Cover.Hold != "" && coveringHold(m.reader, m.req) != nil || len(without(before(shown.Slots, m.req.moment), m.held)) > 0
+// stands reports whether a slot was shown to a crew that has been promised it, or has begun to work what it was shown and its booking lacks.
+func (r *Request) stands(view state.Reader, slot schema.Slot, held []schema.Slot) bool {
+	return liesWithin(slot, r.Shown.Slots) &&
+		(r.Shown.Cover.Hold != "" && coveringHold(view, r) != nil || len(without(before(r.Shown.Slots, r.moment), held)) > 0)
 }
 
 // added returns the time still to come that a slot, and those of the earlier needs, add to what the booking has of one unit.
-func (m *merge) added(slot schema.Slot) []schema.Slot {
+func (m *merge) added(slot schema.Slot, earlier []schema.Slot) []schema.Slot {
 	added := m.spare[:0]
-	for i := range len(m.slots) + 1 {
+	for i := range len(earlier) + 1 {
 		s := slot
-		if i < len(m.slots) {
-			s = m.slots[i]
+		if i < len(earlier) {
+			s = earlier[i]
 		}
 		if s, toCome := from(s, m.req.moment); toCome && s.Resource == slot.Resource {
 			added = append(added, s)
@@ -111,14 +136,42 @@ func (m *merge) added(slot schema.Slot) []schema.Slot {
 	return added
 }
 
-// displacedBy returns the bookings that the request names and that are in the way of a slot, and the time that they have worked.
-func (m *merge) displacedBy(slot schema.Slot) (bookings []string, worked []schema.Slot) {
-	for _, id := range m.req.Divert {
-		if row, _ := m.reader.Row(id); slices.ContainsFunc(row.Slots, slot.Clashes) {
-			bookings, worked = append(bookings, id), append(worked, before(row.Slots, m.req.moment)...)
+// firstOverLimit returns the first step whose added time passes a limit on the rows that all have left, or -1. A step is checked
+// without the time that the others give up, and a later one may keep that after all. What it or a later one adds unbound doesn't count.
+func (t *trial) firstOverLimit(steps []Step) (first int) {
+	if first = -1; len(steps) == 1 || len(t.Limits()) == 0 {
+		return first
+	}
+	d := &t.merge.duty
+	unbound := map[string][]schema.Slot{} // by unit
+	for i := range slices.Backward(steps) {
+		s := &steps[i]
+		had, _ := t.Reader.Row(s.Booking)
+		bound := slices.DeleteFunc(slices.Clone(without(t.rows[cmp.Or(s.Booking, s.ID)].Slots, had.Slots)), func(slot schema.Slot) bool {
+			exempt := s.Override != "" || s.stands(t, slot, had.Slots)
+			if exempt {
+				unbound[slot.Resource] = append(unbound[slot.Resource], slot)
+			}
+			return exempt
+		})
+		for _, slot := range bound {
+			added, toCome := from(slot, s.moment)
+			if d.limits = t.LimitsOn(d.limits[:0], slot.Resource); !toCome || len(d.limits) == 0 {
+				continue
+			}
+			reach := d.read(t, slot.Resource, added.Window, "", nil)
+			booked := make([]schema.Slot, len(d.times))
+			for j, w := range d.times {
+				booked[j] = schema.Slot{Resource: slot.Resource, Window: w}
+			}
+			d.times = d.times[:0]
+			d.add(slot.Resource, without(booked, unbound[slot.Resource])...)
+			if t.charge(workPerDutyCheck + len(d.times)*len(d.limits)/timesPerWork); d.passed(reach, added) != nil {
+				first, t.merge.mended = i, true
+			}
 		}
 	}
-	return bookings, worked
+	return first
 }
 
 // Booked implements state.Reader.

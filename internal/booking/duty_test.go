@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
@@ -56,6 +57,17 @@ func TestADutyLimitBindsEveryBooking(t *testing.T) {
 			f.do("p:1", planning("s:", anyway(wants("A1000-1060"), wants("A1100-1160"))), "rejected over_limit")
 			f.do("a:1", wants("A1000-1100"), "booked A1000-1100")
 			f.do("p:2", planning("t:", anyway(wants("A1100-1200"), cancelOf("a:1"))), "0: [A1100-1200] []")
+		},
+		"a plan counts the time that a later step keeps after all": func(f *fire) {
+			f.do("a:1", wants("A1000-1100"), "booked A1000-1100")
+			f.do("a:2", wants("B1000-1100"), "booked B1000-1100")
+			f.do("p:1", planning("s:", anyway(wants("A1100-1200"), wants("BA1000-1100").of("a:1"))).with(func(r *Request) { r.Keep = false }), "rejected over_limit")
+			equal(f.T, "the revision", decoded(f.T, f.log[bayou.CSN(f.commits)].result).Revision(), Revision)
+			f.do("p:2", planning("t:", anyway(wants("A1100-1200"), wants("BC1000-1100").of("a:1"))), "0: [A1100-1200] [C1000-1100]")
+		},
+		"a later step's override does not fail an earlier step": func(f *fire) {
+			long := wants("A1100-1200").with(func(r *Request) { r.Override = "lives at risk" })
+			f.do("p:1", planning("s:", anyway(wants("A1000-1100"), long)).from(dispatcher), "0: [A1000-1100] [A1100-1200]")
 		},
 		"a search passes over a unit": func(f *fire) {
 			f.do("a:1", wants("A1000-1100", "B1000-1100"), "booked A1000-1100+B1000-1100")
@@ -124,6 +136,24 @@ func TestDarkCampsAndADutyLimit(t *testing.T) {
 			f.do("b:1", wants("A1000-1060", "B2100-2160").from(ben), "booked A1000-1060+B2100-2160")
 			f.now = 1101
 			camp.returns("booked A1100-1160+B2000-2060")
+		},
+		"a divert does not count the hours that it has ended": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A1000-1100"), "booked A1000-1100")
+			f.now = 1010
+			camp.send("hq:1", takingFrom("a:1", "A1090-1180"), "booked A1090-1180")
+			f.now = 1080
+			camp.returns("booked A1000-1100", "booked A1090-1180")
+			equal(f.T, "the revision", decoded(f.T, f.log[bayou.CSN(f.commits)].result).Revision(), Revision)
+		},
+		"a divert that gets other slots than it was shown counts them": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A1000-1100"), "booked A1000-1100")
+			f.now = 1010
+			camp.send("hq:1", wants("A1090-1180", "BC1090-1180").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} }), "booked A1090-1180+B1090-1180")
+			f.do("b:1", wants("B1090-1180").from(ben), "booked B1090-1180")
+			f.now = 1080
+			camp.returns("booked A1000-1100", "rejected held")
 		},
 		"time that is over can be recorded, and counts": func(f *fire) {
 			f.now = 1200

@@ -370,7 +370,7 @@ func TestHoldsThatAreOverLeaveRoomForOthers(t *testing.T) {
 	for n := range HoldsMax {
 		res := put(HoldsMax+n, 2000, 1000)
 		equal(t, "once those are over", res.Outcome, schema.Applied)
-		equal(t, "revision", res.Revision(), Revision)
+		equal(t, "revision", res.Revision(), revision040)
 	}
 	equal(t, "an old one with new time", put(0, 2000, 1000).Cause, schema.CauseTooMany)
 	for n := 2 * HoldsMax; n < HoldsKeptMax; n++ {

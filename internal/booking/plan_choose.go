@@ -164,6 +164,8 @@ func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []schema.R
 	}
 	if i := t.firstFilled(steps); i >= 0 {
 		return results[:i], schema.CauseFilled
+	} else if i = t.firstOverLimit(steps); i >= 0 {
+		return results[:i], schema.CauseOverLimit
 	}
 	return results, schema.CauseNone
 }

@@ -373,7 +373,7 @@ func TestARequestTakesNoUnitFromAFinalOrACoveredBooking(t *testing.T) {
 			camp.returns("booked A60-120")
 			f.stands(c.id, "B60-120", "E-7")
 			f.stands(id, "A60-120", "E-7 (double 1)")
-			equal(f.T, "the revision", decoded(f.T, f.log[bayou.CSN(f.commits)].result).Revision(), Revision)
+			equal(f.T, "the revision", decoded(f.T, f.log[bayou.CSN(f.commits)].result).Revision(), revision040)
 			f.tells(ana)
 			f.tells(c.book.By)
 			f.do("hq:9", ending(c.id, dispatcher), "applied")

@@ -78,20 +78,68 @@ func (m *Model) withinLimits(s slot, taken []slot) bool {
 	if len(m.limits) == 0 || a.unbound {
 		return true
 	}
-	begun := without(before(a.shown, a.now), a.held) != nil
-	if within([]slot{s}, a.shown) && (a.covered || begun) {
+	granted, n := slices.Concat(taken, []slot{s}), len(taken)
+	if n < len(a.shown) && same(granted, a.shown[:n+1]) {
+		granted = a.shown
+	} else if a.leaves != nil && n <= len(a.shown) && same(taken, a.shown[:n]) {
+		for i := range taken {
+			if !m.slotWithinLimits(taken[i], taken[:i], granted) {
+				return false
+			}
+		}
+	}
+	return m.slotWithinLimits(s, taken, granted)
+}
+
+// isExempt reports whether no limit binds a slot of the write at hand.
+func (a *asker) isExempt(s slot) bool {
+	return a.unbound || within([]slot{s}, a.shown) && (a.covered || without(before(a.shown, a.now), a.held) != nil)
+}
+
+// slotWithinLimits is for one slot of a write that is granted some in the end.
+func (m *Model) slotWithinLimits(s slot, taken, granted []slot) bool {
+	a := &m.asker
+	if a.isExempt(s) {
 		return true
 	}
 	own := slices.Concat(taken, []slot{s})
 	added := slices.DeleteFunc(without(since(own, a.now), a.held), func(o slot) bool { return o.resource != s.resource })
-	own = append(own, a.kept...)
-	for _, slots := range a.displaceable {
-		if slices.ContainsFunc(slots, s.clashes) {
-			slots = before(slots, a.now)
-		}
-		own = append(own, slots...)
+	if own = append(own, a.kept...); a.leaves != nil {
+		own = append(own, a.leaves(granted)...)
 	}
-	unit, _ := m.fleet.get(s.resource)
+	return m.bears(s.resource, added, own, nil)
+}
+
+// stepsOverLimit returns the first of some steps that have all run whose added time passes a limit, or nil. It is given what their bookings had before.
+func (m *Model) stepsOverLimit(steps []client.Entry, had map[*record][]slot) (first *client.Entry) {
+	if len(steps) == 1 || len(m.limits) == 0 {
+		return nil
+	}
+	var exempt []slot
+	for i := range slices.Backward(steps) {
+		b := m.record(targetOf(steps[i].Write))
+		m.ask(&steps[i])
+		m.asker.held = had[b]
+		var bound []slot
+		for _, s := range without(b.slots, had[b]) {
+			if m.asker.isExempt(s) {
+				exempt = append(exempt, s)
+			} else {
+				bound = append(bound, s)
+			}
+		}
+		for _, s := range since(bound, m.asker.now) {
+			if !m.bears(s.resource, []slot{s}, nil, exempt) {
+				first = &steps[i]
+			}
+		}
+	}
+	return first
+}
+
+// bears reports whether a unit's limits allow some added slots. Its calendar counts with some more slots, and without some others.
+func (m *Model) bears(resource string, added, own, uncounted []slot) bool {
+	unit, _ := m.fleet.get(resource)
 	for _, id := range slices.Sorted(maps.Keys(m.limits)) {
 		l := m.limits[id]
 		same := func(name string) bool { return m.fleet.fold(name) == m.fleet.fold(l.Kind+l.Tag) }
@@ -99,7 +147,7 @@ func (m *Model) withinLimits(s slot, taken []slot) bool {
 			continue
 		}
 		most, per := minute(math.Round(l.Hours*60)), minute(math.Round(l.InHours*60))
-		if slices.ContainsFunc(added, func(o slot) bool { return m.busiest(o, per, own) > most }) {
+		if slices.ContainsFunc(added, func(o slot) bool { return m.busiest(o, per, own, uncounted) > most }) {
 			return false
 		}
 	}
@@ -107,7 +155,7 @@ func (m *Model) withinLimits(s slot, taken []slot) bool {
 }
 
 // busiest counts the booked minutes in every window of some length that overlaps a slot, and returns the highest count.
-func (m *Model) busiest(s slot, per minute, own []slot) (most minute) {
+func (m *Model) busiest(s slot, per minute, own, uncounted []slot) (most minute) {
 	from, to := s.start-per+1, min(s.end, s.start+per)+per-1
 	booked := make([]bool, to-from)
 	mark := func(w window) {
@@ -122,7 +170,9 @@ func (m *Model) busiest(s slot, per minute, own []slot) (most minute) {
 	}
 	if c := m.calendars[s.resource]; c != nil {
 		for i := c.after(from); i < len(c.entries) && c.entries[i].start < to; i++ {
-			mark(c.entries[i].window)
+			for _, o := range without([]slot{{resource: s.resource, window: c.entries[i].window}}, uncounted) {
+				mark(o.window)
+			}
 		}
 	}
 	var count minute

@@ -128,26 +128,44 @@ func (m *Model) flip(h *hold, e *client.Entry) {
 }
 
 // setAside releases the bookings that a book may divert, and returns what they had.
-func (m *Model) setAside(names []string) map[string][]slot {
+func (m *Model) setAside(e *client.Entry, names []string) map[string][]slot {
 	aside := map[string][]slot{}
 	for _, id := range names {
 		if b := m.records[id]; b != nil && b.slots != nil {
 			aside[id] = m.release(b)
-			m.asker.aside, m.asker.displaceable = append(m.asker.aside, aside[id]...), append(m.asker.displaceable, aside[id])
+			m.asker.aside = append(m.asker.aside, aside[id]...)
+		}
+	}
+	if len(aside) > 0 {
+		m.asker.leaves = func(granted []slot) (left []slot) {
+			for id, slots := range aside {
+				slots, _ = m.leftByDivert(e, m.records[id], slots, granted)
+				left = append(left, slots...)
+			}
+			return left
 		}
 	}
 	return aside
 }
 
-// displace gives those bookings their slots back. One that is in the way gets only the time that is over, and that is not granted.
+// leftByDivert returns what a booking keeps of its slots. One that is in the way gets only the time that is over, and that is not granted.
+func (m *Model) leftByDivert(e *client.Entry, b *record, slots, granted []slot) (left []slot, inTheWay bool) {
+	if !slices.ContainsFunc(slots, func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
+		return slots, false
+	}
+	cut := max(believed(e, madeAt(e)), min(minuteOf(e.AcceptedAt), minuteOf(e.CommittedAt)))
+	if !same(granted, m.shownTo(e)) || m.takesUnheard(e, b, since(slots, cut)) {
+		cut = minuteOf(e.CommittedAt)
+	}
+	return without(before(slots, max(cut, m.open)), granted), true
+}
+
+// displace gives those bookings that much back.
 func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slot) {
 	for _, id := range slices.Sorted(maps.Keys(aside)) {
-		b, slots, cut := m.records[id], aside[id], max(believed(e, madeAt(e)), min(minuteOf(e.AcceptedAt), minuteOf(e.CommittedAt)))
-		if slices.ContainsFunc(slots, func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
-			if !same(granted, m.shownTo(e)) || m.takesUnheard(e, b, since(slots, cut)) {
-				cut = minuteOf(e.CommittedAt)
-			}
-			slots = without(before(slots, max(cut, m.open)), granted)
+		b := m.records[id]
+		slots, inTheWay := m.leftByDivert(e, b, aside[id], granted)
+		if inTheWay {
 			again := b.status == diverted
 			if b.status != cancelled {
 				b.status = diverted

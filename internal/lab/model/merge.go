@@ -29,8 +29,8 @@ type asker struct {
 	// These are for duty limits.
 	now              minute
 	unbound, covered bool
-	kept             []slot   // by its booking, whatever its needs get
-	displaceable     [][]slot // of each booking that it may divert
+	kept             []slot                      // by its booking, whatever its needs get
+	leaves           func(granted []slot) []slot // to the bookings that it may divert, if there are any
 
 	// Why its needs may stay unfilled.
 	taken, tooLate bool

@@ -27,7 +27,11 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 		m.late = max(m.late, m.lateUntil(&steps[i]))
 		m.spared[steps[i].Write.ID] = m.spares(&steps[i])
 	}
-	held := map[*record][]slot{}
+	held, had := map[*record][]slot{}, map[*record][]slot{}
+	for i := range steps {
+		b := m.record(targetOf(steps[i].Write))
+		had[b] = b.slots
+	}
 	for i := range steps {
 		if b := m.record(targetOf(steps[i].Write)); b.status == active || b.slots != nil && amendsSlots(steps[i].Write) {
 			held[b] = m.release(b)
@@ -57,6 +61,9 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 		if b := m.record(targetOf(s.Write)); m.hasRival(&b.booking, b.incident) || s.Write.Book != nil && m.hasRival(&b.booking, b.meant.incident) {
 			return &failure{rejected(client.Filled), s}
 		}
+	}
+	if s := m.stepsOverLimit(steps, had); s != nil {
+		return &failure{rejected("over_limit"), s}
 	}
 	return nil
 }
