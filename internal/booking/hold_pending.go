@@ -2,7 +2,6 @@ package booking
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -16,11 +15,16 @@ import (
 // All that it could take is in doubt while it waits, so no cover that has seen it can be lost to it.
 func (r *Request) roams() bool { return r.Shown.Pending && r.keepsPast }
 
+// mayStray reports whether a request may take slots of a hold that it was not shown: it roams, or diverts a hold.
+func (r *Request) mayStray(view state.Reader) bool {
+	return r.roams() || slices.ContainsFunc(r.Divert, func(id string) bool { return view.Hold(id) != nil })
+}
+
 // mayTake returns the slots of its site's holds that a request could get at its commit, whatever a view gives it.
 // For a search that is one slot with the choice state.AnyUnit.
 func (r *Request) mayTake(view state.Reader) (slots []schema.Slot) {
 	m := merge{reader: view, req: r}
-	if !r.roams() {
+	if !r.mayStray(view) {
 		return slices.DeleteFunc(slices.Clone(r.Shown.Slots), func(s schema.Slot) bool { return !m.meetsOwnHold(s) })
 	}
 	for i := range r.Needs {
@@ -95,16 +99,13 @@ func waitingInTheWay(view state.Reader, req *Request, matches func(state.Booking
 // coveredEarlier is the same for a slot that a later waiting edit has given back. The view has that free, but the covered write still asks for it.
 func (b *Backlog) coveredEarlier(id string, req *Request) string {
 	for _, s := range req.mayTake(b.Tentative) {
-		unit := sumOf(s.Resource)
-		for _, stream := range slices.Sorted(maps.Keys(b.Index.streams)) {
-			for _, c := range b.Index.streams[stream].covers {
-				if !c.Overlaps(s.Window) || c.unit != unit && s.Choice != schema.AnyUnit {
-					continue
-				}
-				var covered Request
-				if w := b.Writes.Find(bayou.Name{Stream: stream, Seq: c.seq}); w.ID != id && covered.Decode(w.Body) == nil {
-					return cmp.Or(covered.Booking, w.ID)
-				}
+		for n, c := range b.shownSlots {
+			if !c.covered || !c.Overlaps(s.Window) || c.unit.Value() != s.Resource && s.Choice != schema.AnyUnit {
+				continue
+			}
+			var covered Request
+			if w := b.Writes.Find(n); w.ID != id && covered.Decode(w.Body) == nil {
+				return cmp.Or(covered.Booking, w.ID)
 			}
 		}
 	}

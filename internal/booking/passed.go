@@ -14,13 +14,14 @@ import (
 )
 
 // An express copy carries a hint about the waiting writes that it passes. The primary declines the copy in two cases:
-// it would be rejected though those writes may free a slot for it, or it would get a unit that they take out of service.
+// it would be rejected though those writes may free a slot for it, or it would get a unit that they take out of service
+// or on which they have guarded time.
 // The ordinary copy then decides in its turn. The primary can't wait instead, since it can't tell a camp that is cut off
 // from one that is gone. See journal/urgent-books-take-what-is-free.md.
 
 // A passed is that hint. It errs only toward declining.
 type passed struct {
-	// last has the last write of each stream that may free a slot or take a unit out of service.
+	// last has the last write of each stream that may free a slot, takes a unit out of service, or has guarded time.
 	last bayou.Vector
 	// fingerprints has two bytes for each crew and each client whose bookings those writes may free, and for each such unit.
 	fingerprints string
@@ -68,8 +69,8 @@ func (r *Request) freesOf() []string {
 	return names
 }
 
-// passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
-func (b *Backlog) passedHint(id string, broken []string) string {
+// passedHint returns the hint for an urgent write with some id, or nothing if its backlog has no such writes.
+func (b *Backlog) passedHint(id string, broken []string, guarded ...guardedSlot) string {
 	var present [noFingerprint + 1]bool
 	last := bayou.Vector{}
 	for stream, s := range b.Index.streams {
@@ -82,6 +83,10 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 			}
 			present[k.sum] = true
 		}
+	}
+	for _, g := range guarded {
+		last[g.by.Stream] = max(last[g.by.Stream], g.by.Seq)
+		present[fingerprintOf(fold.Key(g.Resource))] = true
 	}
 	if len(last) == 0 {
 		return ""
@@ -187,15 +192,15 @@ func (p *passed) mayEnd(r state.Reader, booking string) bool {
 	return p.has(clientOf(booking)) || p.has(r.Standing(booking).Owner) || p.has(booking)
 }
 
-// mayBreak reports whether a request has lost its first choice, or what it asks to keep, and gets time that it was
-// not shown on a unit which the writes may take out of service. Its camp has seen to the first choice itself.
+// mayBreak reports whether a request gets time that it was not shown on a unit which the writes may take out of service, or
+// have guarded time on. Its camp has seen to the units that it names first, unless it has lost one, or what it asks to keep.
 func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
 	lost := needCauses[res.Cause] && !(req.Op == Amend && res.Cause == schema.CausePast) || req.keepsSlots()
-	if res.Outcome != schema.Booked || res.Cause == schema.CauseSuperseded || len(req.Needs) == 0 || !lost {
+	if res.Outcome != schema.Booked || res.Cause == schema.CauseSuperseded || len(req.Needs) == 0 {
 		return false
 	}
 	fresh := since(without(res.Slots(), req.Shown.Slots), schema.Minute(res.At/60)+1)
-	return slices.ContainsFunc(fresh, func(s schema.Slot) bool { return p.has(fold.Key(s.Resource)) })
+	return slices.ContainsFunc(fresh, func(s schema.Slot) bool { return (lost || s.Choice != 0) && p.has(fold.Key(s.Resource)) })
 }
 
 func (p *passed) has(name string) bool {

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -78,6 +79,7 @@ func (a *longAbsence) atCamp(id string, r Request) {
 	if a.view == nil {
 		a.view = a.camp.Overlay()
 	}
+	a.rules.Offer(a.view, bayou.Name{Stream: 2, Seq: uint64(len(a.backlog.streams[2]) + 1)}, id, &r, Setting{Reach: CutOff})
 	a.backlog.add(2, id, r.Encode())
 	w := a.backlog.streams[2][len(a.backlog.streams[2])-1]
 	result, _ := a.rules.Decide(a.view, w)
@@ -121,7 +123,7 @@ func (a *longAbsence) express(needs []Need, keep bool) (*bayou.Write, *Request) 
 	b := Backlog{Committed: a.camp, Tentative: a.view, InView: func(bayou.Name) bool { return true }, Whole: true, Writes: a.backlog, Index: &a.index}
 	passed, queues := a.rules.AsUrgent(&b, "urgent", r)
 	if queues != "" {
-		return nil, nil
+		return nil, r
 	}
 	return &bayou.Write{Name: bayou.Name{Stream: 3, Seq: 1}, ID: "urgent", Body: r.Express(ordinary, passed).Encode()}, r
 }
@@ -136,22 +138,24 @@ func (a *longAbsence) decide(w *bayou.Write) (got schema.Slot, declined bool) {
 	return got, a.rules.Declines(a.primary, w, result) != ""
 }
 
-func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) {
+func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnitOrTimeGivenBack(t *testing.T) {
 	met := map[string]int{}
 	for seed := range uint64(12) {
 		a := drawAbsence(t, seed)
 		isBroken := func(s schema.Slot) bool { return a.view.Obstacle(s.Resource, s.Window, "") == schema.CauseOutOfService }
+		givenBack := a.givenBack()
 		var later []func()
 		for _, waiting := range a.backlog.streams[2] {
 			needs := a.needs()
 			w, r := a.express(needs, a.IntN(2) == 0)
 			if w == nil {
-				if met["queued"]++; !isBroken(schema.Slot{Resource: needs[0].Resource, Window: needs[0].Window}) {
+				if met["queued"]++; !isBroken(schema.Slot{Resource: needs[0].Resource, Window: needs[0].Window}) && !slices.ContainsFunc(r.firstChoices(r.Shown.Slots, 0), givenBack.has) {
 					t.Fatalf("seed %d: %+v queues, though its unit is in service", seed, needs)
 				}
 			} else if got, declined := a.decide(w); got.Resource != "" {
 				_, tentative, _ := a.view.Resource(got.Resource)
-				if met[fmt.Sprint("booked, declined: ", declined)]++; declined != isBroken(got) && (declined || tentative && a.stillBreaks(got.Resource)) {
+				if met[fmt.Sprint("booked, declined: ", declined)]++; declined && !isBroken(got) && !givenBack.has(schema.Slot{Resource: got.Resource, Window: r.span()}) ||
+					!declined && (isBroken(got) && tentative && a.stillBreaks(got.Resource) || givenBack.has(got)) {
 					t.Fatalf("seed %d: %+v would get %v, and is declined: %t", seed, needs, got, declined)
 				}
 			} else if met[fmt.Sprint("rejected, declined: ", declined)]++; !declined && len(r.Shown.Slots) > 0 {
@@ -163,6 +167,9 @@ func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) 
 			}
 			a.commit(t, waiting)
 			a.backlog.final[2]++
+			for len(givenBack) > 0 && givenBack[0].seq <= waiting.Seq {
+				givenBack = givenBack[1:]
+			}
 		}
 		for _, check := range later {
 			check()
@@ -171,6 +178,33 @@ func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) 
 	if t.Log(met); len(met) != 5 || met["rejected, declined: false"] < met["rejected, declined: true"] {
 		t.Errorf("the books came to %v", met)
 	}
+}
+
+type askedSlots []askedSlot
+
+type askedSlot struct {
+	schema.Slot
+	seq uint64
+}
+
+func (asked askedSlots) has(s schema.Slot) bool {
+	return slices.ContainsFunc(asked, func(o askedSlot) bool { return o.Clashes(s) })
+}
+
+// givenBack returns the time that waiting writes were granted, and that their bookings have since given up for other time.
+func (a *longAbsence) givenBack() (asked askedSlots) {
+	for _, w := range a.backlog.streams[2] {
+		var r Request
+		if r.Decode(w.Body) != nil {
+			continue
+		}
+		if now, _ := a.view.Row(cmp.Or(r.Booking, w.ID)); len(now.Slots) > 0 {
+			for _, s := range without(r.Shown.Slots, now.Slots) {
+				asked = append(asked, askedSlot{s, w.Seq})
+			}
+		}
+	}
+	return asked
 }
 
 // stillBreaks reports whether a write that has yet to commit takes a unit out of service.

@@ -128,7 +128,7 @@ func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precede
 }
 
 // mayWait reports whether the primary may have declined an urgent write's express copy before another write took some commit. A write of
-// its site that could free a slot, and was sent before it was answered, must have come in between. A write that names its booking never passes it.
+// its site that could free a slot or has hours under a duty limit, and was sent before it was answered, must have come in between. A write that names its booking never passes it.
 func (c *checker) mayWait(urgent *request, commit uint64, passing *client.Write) bool {
 	u := urgent.winner
 	if !urgent.wentAhead || u == nil || !slices.ContainsFunc(c.log[:commit], func(entry Entry) bool { return entry.Result.Outcome == Declined }) {
@@ -137,9 +137,13 @@ func (c *checker) mayWait(urgent *request, commit uint64, passing *client.Write)
 	if booking := cmp.Or(target(u.write), urgent.id); target(passing) == booking || passing.Book != nil && slices.Contains(passing.Book.Divert, booking) {
 		return false
 	}
+	limited := slices.ContainsFunc(c.log[:urgent.commit-1], func(entry Entry) bool {
+		b := c.request(entry.Result.ID).winner
+		return b != nil && b.write.PutLimit != nil
+	})
 	return slices.ContainsFunc(c.log[commit:urgent.commit-1], func(entry Entry) bool {
 		b := c.request(entry.Result.ID).winner
-		frees := b != nil && b.firstCall <= u.lastAnswer && b.write.Seen == nil && (b.write.Book == nil || len(b.write.Book.Divert) > 0)
+		frees := b != nil && b.firstCall <= u.lastAnswer && b.write.Seen == nil && (b.write.Book == nil || len(b.write.Book.Divert) > 0 || limited)
 		return frees && slices.ContainsFunc(b.sites, func(s string) bool { return slices.Contains(u.sites, s) })
 	})
 }

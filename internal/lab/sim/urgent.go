@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -63,10 +66,17 @@ func (l *ledger) onlyRepeats(upTo bayou.Name) bool {
 	})
 }
 
-// checkDeclined demands that an express copy gives way only if it has passed a write that may free a slot, and its ordinary copy is to come.
+// checkDeclined demands that an express copy gives way only if it has passed a write that may free a slot or
+// has hours under a duty limit, and its ordinary copy is to come.
 func (l *ledger) checkDeclined(e *entry) error {
+	limited := sync.OnceValue(func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(l.writes)), func(a *accepted) bool { return booking.OpOf(a.Body) == booking.PutLimit })
+	})
 	frees := func(a *accepted) bool { // its origin may have held any of a thief's twins
-		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool { return mayFree(requestOf(t.Write)) })
+		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool {
+			r := requestOf(t.Write)
+			return mayFree(r) || (len(r.Shown.Slots) > 0 || !r.Shown.Known && len(r.Needs) > 0) && limited()
+		})
 	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
 	if e.outcome == schema.Declined && (!e.urgent || l.answererOf(e.Write).commit != 0 || !slices.ContainsFunc(e.after, toCome)) {

@@ -1,0 +1,109 @@
+package booking
+
+import (
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
+)
+
+// hurries has the desk answer an urgent write, and says what becomes of it at the primary: "queued", "declined" or its result. It commits nothing.
+func (d *desk) hurries(id string, r Request, want string) {
+	d.Helper()
+	waiting := newPlainBacklog()
+	for _, w := range d.waiting {
+		waiting.add(w.Stream, w.ID, w.Body)
+	}
+	r.Site, r.Accepted = d.site, uint32(d.now)*60
+	rules, ordinary := Rules{}, next(d.view, d.stream)
+	rules.Offer(d.view, ordinary, id, &r, d.setting)
+	b := Backlog{Committed: d.committed, Tentative: d.view, InView: func(bayou.Name) bool { return true }, Whole: true, Writes: waiting, Index: new(BacklogIndex)}
+	got := "queued"
+	if passed, why := rules.AsUrgent(&b, id, &r); why == "" {
+		w := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, ID: id, Body: r.Express(ordinary, passed).Encode()}
+		rules.Tick(d.now.Time().Add(time.Second))
+		result, _ := rules.Decide(d.Tables, w)
+		if got = outline(decoded(d, result)); rules.Declines(d.Tables, w, result) != "" {
+			got = "declined"
+		}
+	}
+	equal(d.T, "the urgent "+id, got, want)
+}
+
+func judgedAnew(r Request) Request { return r.with(func(r *Request) { r.Keep = false }) }
+
+func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
+	for name, story := range map[string]func(f *fire){
+		"it takes no hours that a duty limit leaves them": func(f *fire) {
+			f.do("limit:1", limiting("shift", 100, 300), "applied")
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A1000-1100"), "booked A1000-1100")
+			f.do("b:1", wants("B1100-1160").from(ben), "booked B1100-1160")
+			camp.hurries("u:1", judgedAnew(wants("A1100-1160")), "queued")
+			camp.hurries("u:2", wants("BA1100-1160"), "declined")
+			camp.hurries("u:3", wants("BC1100-1160"), "booked C1100-1160")
+			camp.hurries("u:4", wants("A1400-1460"), "booked A1400-1460")
+		},
+		"it passes no new limit": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("limit:1", limiting("shift", 100, 300), "applied")
+			camp.hurries("u:1", judgedAnew(wants("A1000-1200", "B1000-1010")), "queued")
+			camp.hurries("u:2", wants("A1000-1010"), "queued")
+		},
+		"it takes no request that one has or had": func(f *fire) {
+			f.do("a:0", wants("C500-600").numbered("E-1"), "booked C500-600")
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp.hurries("u:1", wants("B60-120").numbered("e-7"), "queued")
+			camp.send("a:2", cancelOf("a:1"), "applied")
+			camp.hurries("u:2", wants("B60-120").numbered("E-7"), "queued")
+			camp.hurries("u:3", wants("B60-120").numbered("E-8"), "booked B60-120")
+			camp.hurries("u:4", wants("C500-550").of("a:0"), "booked C500-550")
+			camp.send("hq:1", correcting("a:0", "Pine"), "booked C500-600")
+			camp.send("a:3", cancelOf("a:0"), "applied")
+			inPine := func(r *Request) { r.Incident = "Pine" }
+			camp.hurries("u:5", wants("B60-120").numbered("E-1").with(inPine), "queued")
+			camp.hurries("u:6", wants("B60-120").numbered("E-2").with(inPine), "booked B60-120")
+		},
+		"it does not pass the book whose id is its request": func(f *fire) {
+			camp, id := f.leave("camp"), "desk.by="+dispatcher.Name+":1"
+			camp.send(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
+			camp.send("hq:2", takingFrom(id, "A60-120"), "booked A60-120")
+			camp.hurries("u:1", wants("B60-120").numbered(id), "queued")
+		},
+		"its search gets no unit that one has taken out of service": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("hq:1", Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: schema.Window{End: 900}}, "applied")
+			nearest := Fallback{Kind: "tender", WithinM: 1000, Near: new(geo.PointAt(44, -121))}
+			camp.hurries("u:1", Request{Op: Book, By: ana, Needs: []Need{{Window: schema.Window{Start: 60, End: 120}, Else: []Fallback{nearest}}}}, "declined")
+		},
+		"it takes no time that one asks for and a later one gives back": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A100-300"), "booked A100-300")
+			camp.send("a:2", wants("A100-200").of("a:1"), "booked A100-200")
+			camp.send("a:3", wants("C100-300"), "booked C100-300")
+			camp.send("a:4", cancelOf("a:3"), "applied")
+			f.do("b:1", wants("B200-300").from(ben), "booked B200-300")
+			camp.hurries("u:1", wants("A200-300"), "queued")
+			camp.hurries("u:2", wants("BA200-300"), "declined")
+			camp.hurries("u:3", wants("C200-300"), "booked C200-300")
+			camp.hurries("u:4", judgedAnew(wants("A100-150")), "booked A100-150") // a plain clash
+		},
+		"it takes no covered slot by diverting the hold": func(f *fire) {
+			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{
+				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: schema.Window{Start: 100, End: 2000}, Always: true,
+			}}, "applied")
+			camp := f.leave("ridge")
+			camp.setting = Setting{Reach: CutOff, MayCover: true}
+			equal(f.T, "it is covered", camp.send("a:1", wants("A100-200"), "booked A100-200").Covered(), true)
+			camp.hurries("u:1", takingFrom("ridge", "BA100-200"), "queued")
+
+			camp.send("hq:1", takingFrom("ridge", "BA300-400").with(func(r *Request) { r.SkipHold = true }), "booked B300-400")
+			equal(f.T, "a slot that a waiting divert may take is covered", camp.send("a:2", wants("A300-400"), "booked A300-400").Covered(), false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(newFire(t)) })
+	}
+}
