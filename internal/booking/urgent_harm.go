@@ -8,13 +8,14 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/state"
 )
 
 // An express copy may cost a waiting write a slot for which both ask, and nothing else. This file finds what else it could
 // cost one: its request, the hours that a duty limit leaves it, or time that it has given back. journal/urgent-writes-harm-nobody.md has the reasons.
 
 // A topic is something other than a booking that waiting writes are indexed by. No id begins like one.
-const rulesTopic = "\x00rules"
+const limitsTopic = "\x00limits"
 
 func numberTopic(number string) string {
 	return "\x00number " + schema.NumberKey(schema.Undoubled(number))
@@ -22,11 +23,11 @@ func numberTopic(number string) string {
 
 func incidentTopic(incident string) string { return "\x00incident " + fold.Key(incident) }
 
-// topics returns the request numbers that a write gives, the incidents into which it moves a request, and whether it sets a limit or a hold.
+// topics returns the request numbers that a write gives, the incidents into which it moves a request, and whether it sets a limit.
 func (r *Request) topics() (topics []string) {
 	switch {
-	case r.Op == PutLimit, r.Op == PutHold:
-		return []string{rulesTopic}
+	case r.Op == PutLimit:
+		return []string{limitsTopic}
 	case r.Op == Book && r.Number != "":
 		return []string{numberTopic(r.Number)}
 	case r.Op == Amend && r.Sets&IncidentPart != 0:
@@ -85,6 +86,11 @@ func (b *Backlog) movesInto(incident, number, id string) bool {
 		}
 	}
 	return false
+}
+
+// holdsForAnother reports whether a waiting write holds units for another site, in time that a request may try.
+func (b *Backlog) holdsForAnother(req *Request) bool {
+	return slices.ContainsFunc(b.Tentative.Holds(), func(h *state.Hold) bool { return h.Tentative && h.Site != req.Site && h.Overlaps(req.span()) })
 }
 
 // A guardedSlot is time that an express copy must leave alone for the sake of a waiting write, though the two don't clash there.

@@ -52,6 +52,13 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			camp.hurries("u:1", judgedAnew(wants("A1000-1200", "B1000-1010")), "queued")
 			camp.hurries("u:2", wants("A1000-1010"), "queued")
 		},
+		"it passes no new hold for another site": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{
+				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: schema.Window{Start: 100, End: 2000}, Always: true,
+			}}, "applied")
+			camp.hurries("u:1", judgedAnew(wants("A100-200")), "queued")
+		},
 		"it takes no request that one has or had": func(f *fire) {
 			f.do("a:0", wants("C500-600").numbered("E-1"), "booked C500-600")
 			camp := f.leave("camp")
