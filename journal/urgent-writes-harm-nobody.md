@@ -1,0 +1,38 @@
+# An urgent write goes ahead only where that harms nobody
+
+**Decision.** An express copy may cost a waiting write a slot for which both ask, and nothing else that its replica can foresee. Where in doubt, the write queues.
+This takes back part of [the decision that urgent books take what is free](urgent-books-take-what-is-free.md). No format changes, and no result depends on it: the camp queues, or the primary declines.
+
+## The problem
+
+Testers (models) showed six ways in which an urgent book did harm in one dark camp, all in plain use. It passed a duty limit, took a waiting booking's request, was rejected for passing the book that it named,
+got a broken unit, cost another crew a booking over time that was given back, and took a covered slot. Each came of a rule that `AsUrgent` didn't know.
+
+## What was built
+
+The backlog's index now has the slots that every waiting write was shown, and request numbers. From those the camp works out *guarded* time: what lies within a duty limit's reach of waiting hours, and what a waiting write asks for and a later one gives back.
+A write that would first try such time queues. For its fallbacks the units go into the hint, as broken ones do, and the primary declines a copy that gets unshown time on one. A primary of 0.4.0 reads that hint too, but lets a search through that had no first choice.
+
+## What failed
+
+- **Queue every write that its camp has refused for more than a clash.** It queued plain clashes too, since the recorded answer did not tell them apart. With guarded time and request numbers, the cases that we know don't need it.
+- **Queue behind any waiting `put_hold`.** That queued writes behind a hold that had been released. Only another site's hold that is still in the view counts.
+- One test of dependence for `AsUrgent` and `DependsOn` was not tried, for lack of time. The second reads the committed state alone, and the first needs the backlog's slots.
+
+## What it costs
+
+The counts are of 10,800 random urgent books behind 900 waiting writes on 30 units, a quarter of them amends, with no duty limit (`passed_test.go`). That fleet is far more crowded than a real one.
+
+| | before | after |
+|-|-|-|
+| Queued at the camp | 153 | 524 |
+| Declined at the primary | 1,145 | 1,157 |
+| All that wait | 12.0% | 15.6% |
+| To index 200,000 waiting writes, in slices | 0.15 s | 0.4 s |
+| To judge one urgent book behind them, under the replica's lock | 0.2 to 0.4 ms | 10 to 15 ms, or 18 to 20 with a limit on all 5,000 units |
+
+The times are the best of 20 or more, on an overloaded machine. The index takes 32 more bytes for each waiting slot. Under a duty limit, every urgent book of a unit with waiting hours in reach queues, however few they are; we did not count those. A real return was not timed.
+
+## What is left
+
+The camp can't guard against a limit that it has not heard of, or one that binds a unit only since a waiting write changed its kind or tags. Nor does it know which fallback a waiting write will need.
