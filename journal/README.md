@@ -103,6 +103,9 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
 - [precedents](precedents.md): deciding a waiting write again only if something that it read has changed.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.
+- [second-copy-of-waiting-writes](second-copy-of-waiting-writes.md): why damage in one place loses nothing, and what the copy costs.
+- [the-primary-copies-parked-writes](the-primary-copies-parked-writes.md): one rule for the writes behind a gap, in place of setting them aside.
+- [one-budget-for-reads](one-budget-for-reads.md): how no read can freeze a replica.
 
 ## The commit group
 
@@ -135,6 +138,9 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [overload](overload.md): load must not pass for failure.
 - [raft-assumptions](raft-assumptions.md): where we use the Raft library otherwise than it is documented.
 - [voter-restart](voter-restart.md): why voters were the first to start from a checkpoint.
+- [cold-voters](cold-voters.md): why voters that have rebooted together wait for every site, and the counter that spares a restart.
+- [no-voter-alone](no-voter-alone.md): why a single voter never goes on by itself.
+- [waiting-for-answers-not-for-timers](waiting-for-answers-not-for-timers.md): handovers and clean stops beside slow disks and over far links.
 
 ## Between replicas
 
@@ -185,6 +191,9 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [checks-before-0.4.0](checks-before-0.4.0.md): the upgrade from 0.3.1 on real processes, scripts that need a backup after an archive, and a second reading of changed tests.
 - [carry](carry.md): a link that is a USB stick.
+- [revocations-by-themselves](revocations-by-themselves.md): how a revocation reaches a replica that takes no writes.
+- [a-census-by-key](a-census-by-key.md): one entry for each machine, which every tool reads.
+- [dropping-links-with-0.3.1](dropping-links-with-0.3.1.md): what went with that release, and what had to stay.
 
 ## For those who use it
 
@@ -299,4 +308,5 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [independent-check](independent-check.md): the check that is kept in the repository, and all its runs.
 - [power-cuts](power-cuts.md): real replicas, restarted on the disks that a cut before any sync could leave.
 - [suspicions](suspicions.md): what was suspected at 74392d7 and not reproduced, and what came of each.
+- [the-hunt-after-0.4.0](the-hunt-after-0.4.0.md): what testers found in 0.4.0 and in its fixes, and what those fixes cost.
 - [bugs](bugs/README.md): bugs in the product, and what found each. Every bug since 74392d7 has a file of its own.

@@ -53,11 +53,12 @@ func (j *judge) rightlyTellsOfSalvage(call *record.Call) (damaged bool) {
 	return damaged
 }
 
-// rightlyTellsOfLostFolder says that a status has no other alarm, and that its replica has been wiped or restored.
+// rightlyTellsOfLostFolder says that a status has no other alarm, and that its replica is no voter and has been wiped or restored.
 func (j *judge) rightlyTellsOfLostFolder(call *record.Call) bool {
 	alarm := string(call.Status.Alarm)
 	replaced := func(s *record.Step) bool { return s.Kind != record.Damage && s.Begin < call.End }
-	return strings.HasPrefix(alarm, `"`+lostFolderAlarm) && !strings.Contains(alarm, "; also, ") && slices.ContainsFunc(j.faults.losses[call.Replica], replaced)
+	return strings.HasPrefix(alarm, `"`+lostFolderAlarm) && !strings.Contains(alarm, "; also, ") && !j.replicas[call.Replica].Voter() &&
+		slices.ContainsFunc(j.faults.losses[call.Replica], replaced)
 }
 
 const lostFolderAlarm = "this replica lacks tentative writes that were lost with its data folder"

@@ -215,7 +215,7 @@ func (c *checker) judgeStatus(e *Event, s Status) {
 		c.report.Met["upgrade needed"]++
 	} else if c.faults.mayDoubtClock(s.Replica, e.At) && strings.HasPrefix(s.Alarm, "this machine's clock is") {
 		c.report.Met["clock alarm"]++
-	} else if tellsOnlyOfLostWrites(s.Alarm) && anyBetween(c.faults.life(s.Replica).diskLosses, 0, e.At) {
+	} else if tellsOnlyOfLostWrites(s.Alarm) && s.Role != "voter" && anyBetween(c.faults.life(s.Replica).diskLosses, 0, e.At) {
 		c.report.Met["alarm for a lost folder"]++
 	} else if s.Alarm != "" {
 		c.fail(OneOrder, e, nil, "%s raised an alarm: %s", s.Replica, s.Alarm)
