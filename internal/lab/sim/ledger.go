@@ -368,7 +368,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.onlyRepeats(earlier) && !l.mayPass(w, earlier) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPass(w, earlier) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}

@@ -58,14 +58,6 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 	return w.urgent
 }
 
-// onlyRepeats reports whether a stream's waiting writes, up to the named one, are all express copies of writes that
-// have committed. Their places in the log then decide nothing.
-func (l *ledger) onlyRepeats(upTo bayou.Name) bool {
-	return !slices.ContainsFunc(l.uncommitted(upTo), func(a *accepted) bool {
-		return a == nil || !a.urgent || l.answererOf(a.Write) == nil || l.answererOf(a.Write).commit == 0
-	})
-}
-
 // checkDeclined demands that an express copy gives way only if it has passed a write that may free a slot or
 // has hours under a duty limit, and its ordinary copy is to come.
 func (l *ledger) checkDeclined(e *entry) error {
