@@ -31,7 +31,7 @@ His writes behind a gap get results as his others do, and then go everywhere, al
 ## What still takes care
 
 - **A replica that has made the gap asks its neighbours first.** After a salvage, or after dropping a revoked voter's writes, it sends nothing until it has heard them out, and for at least 4 s. Before, the voter's half minute did that job.
-- **A write goes a sweep after its result, and only once the commits that were on their way have come.** Our first idea was to drop it at once. But a retry has its result from the start, and may be parked only because a commit is late. Its sender would not send it again on that link, so its stream would stand still.
+- **A write goes a sweep after its result, and only once the commits that were on their way have come.** Our first idea was to drop it at once. But a retry has its result from the start, and may be parked only because a commit is late. Its sender would not send it again on that link, so its stream would stand still. That was [not enough for a replica that is cut off](bugs/a-cut-off-replica-swept-writes-that-had-yet-to-commit.md), so the gap must also be shown to be real, by a copy or by beacons.
 - **A write that leaves its id free has a result too.** The state notes who was turned away. An express copy and a keeper's own write are owed none, and are not copied. A keeper's answer must never pass what it has written before.
 - **An archived result is repeated as a duplicate,** since the camp has forgotten the id and would otherwise wait for ever. For any other id that is taken the primary makes no copy, so a link that is renewed adds nothing to the log.
 

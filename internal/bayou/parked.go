@@ -206,9 +206,16 @@ func (l *Log) Settled(n Name) bool {
 
 // Sweep forgets the parked writes that had their results at the last sweep, and returns where they ended.
 // It takes only a stream's first writes, since a run is proved by its last and the store forgets a stream from its start.
-func (l *Log) Sweep() (dropped Vector) {
+//
+// If the gap is only a commit that the log lacks, such a write has yet to take its place, and dropping it would make a real gap.
+// So unless the log is current, which means that it has caught up with the primary since it last was, only those streams
+// are swept in which a primary has seen a gap.
+func (l *Log) Sweep(current bool) (dropped Vector) {
 	dropped = Vector{}
 	for stream, s := range l.parked.streams {
+		if !current && l.committed[CopiesOf(stream)] == 0 {
+			continue
+		}
 		if s.answered > 0 && l.tail.last(stream) == nil {
 			dropped[stream] = s.writes[s.answered-1].Seq
 			l.parked.drop(stream, s.answered)

@@ -73,8 +73,8 @@ func TestAParkedWriteIsSweptOnlyAfterItsResult(t *testing.T) {
 	writes := []*bayou.Write{stamped(2, 3, 30), stamped(2, 4, 40), stamped(2, 2, 20)}
 	expect := func(when string, want []*bayou.Write) {
 		t.Helper()
-		s.Sweep()
-		s.Sweep()
+		s.Sweep(true)
+		s.Sweep(true)
 		if offer := s.Offer(bayou.NewPeer(), roomy); !slices.Equal(offer, want) || s.view.Waiting() != len(want) {
 			t.Errorf("%s it offers %v and counts %d", when, offer, s.view.Waiting())
 		}

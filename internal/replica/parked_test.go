@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/schema"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -119,6 +120,63 @@ func TestAParkedRetryStaysWhileCommitsAreOnTheirWay(t *testing.T) {
 	g.say(g.greeted(server), wire.Writes{retry})
 	if g.pass(5*sweepEvery, nil); !g.start.ready || g.db.log.Lacks(retry.Name) {
 		t.Errorf("it has dropped the write, or serves no reads (%t)", !g.start.ready)
+	}
+}
+
+// parkBehindACommit gives a laptop a retry that has its result, an express copy and a later write. Each follows a write that it lacks.
+func parkBehindACommit(t *testing.T) (g *rig, voter *Link, last bayou.CSN, parked wire.Writes) {
+	g, log, first := newLaptop(t), newTestPrimary(), honestWrite(6, 1)
+	log.Accept(first.ID, first.Body, time.Unix(1e9, 0))
+	voter = g.inTouch()
+	for _, b := range log.commitAll() {
+		g.say(voter, wire.Commits{Block: b})
+	}
+	last = g.db.head()
+	g.passWithBeacons(longGap, voter, last)
+	retry, express := honestWrite(20, 2), honestWrite(21, 3)
+	retry.ID = first.ID
+	request := booking.Request{Op: booking.Cancel, Booking: "e41:1", Urgent: true}
+	if express.Body = request.Encode(); !booking.IsUrgent(express) {
+		t.Fatal("the write is no express copy")
+	}
+	parked = wire.Writes{retry, express, honestWrite(20, 4)}
+	g.drop(g.say(g.greeted(server), parked))
+	return g, voter, last, parked
+}
+
+// Without the retry its stream would have a gap at the primary, and later writes would pass the express copy.
+func TestAReplicaThatMayLackCommitsDropsNoParkedWrite(t *testing.T) {
+	for name, wait := range map[string]func(g *rig, voter *Link, last bayou.CSN){
+		"cut off":                func(g *rig, voter *Link, _ bayou.CSN) { g.drop(voter); g.pass(longGap, nil) },
+		"with a link that hangs": func(g *rig, _ *Link, _ bayou.CSN) { g.pass(5*sweepEvery, nil) },
+		"behind the beacons":     func(g *rig, voter *Link, last bayou.CSN) { g.passWithBeacons(longGap, voter, last+1) },
+		"with a neighbour's old beacons": func(g *rig, voter *Link, last bayou.CSN) {
+			g.drop(voter)
+			g.passWithBeacons(longGap, g.hear(thief, wire.Status{Hops: topology.NoRoute}), last)
+		},
+	} {
+		g, voter, last, parked := parkBehindACommit(t)
+		wait(g, voter, last)
+		if ids := g.offeredOn(g.greeted(neighbour)); !slices.Equal(ids, idsIn(parked)) {
+			t.Errorf("%s, it passes on only %v", name, ids)
+		}
+	}
+}
+
+func TestBeaconsShowThatAGapIsNoCommit(t *testing.T) {
+	g, voter, last, parked := parkBehindACommit(t)
+	g.passWithBeacons(longGap, voter, last)
+	g.expectOwed("having caught up", parked[2])
+}
+
+// A camp that gets its commits in files hears no beacon.
+func TestACopyShowsThatAGapIsNoCommit(t *testing.T) {
+	g, w := newLaptop(t), honestWrite(7, 2)
+	commits, _ := resultsFor(w)
+	g.say(g.greeted(server), wire.Writes{w})
+	g.drop(g.say(g.inTouch(), commits...))
+	if g.pass(longGap, nil); !g.db.log.Lacks(w.Name) {
+		t.Error("the write is still here")
 	}
 }
 
