@@ -168,8 +168,8 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 // savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
 // It also returns the last commit there. It fails while a loss of writes has yet to be dealt with.
 func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
-	if _, err := os.Stat(filepath.Join(cfg.Dir, lostFile)); err == nil {
-		return nil, 0, errors.New("this replica lacks " + explainLost(cfg.Dir) + ". It removes that file by itself if they turn up while it runs")
+	if _, err := os.Stat(cfg.lostPath()); err == nil {
+		return nil, 0, errors.New("this replica lacks " + explainLost(cfg.lostPath()) + ". It removes that file by itself if they turn up while it runs")
 	}
 	folder, err := openFolder(cfg.Dir, cfg.Identity, keepAll)
 	if err != nil {

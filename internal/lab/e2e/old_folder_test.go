@@ -167,3 +167,38 @@ func TestReplicaServesWithoutAUsableMark(t *testing.T) {
 		l.expect(l.result(crew, c.id), "tentative booked T-14/0")
 	}
 }
+
+// loseAWrite leaves the camp's server stopped, on an empty folder, after it alone had a write. It can reach the voter.
+func (l *lab) loseAWrite() {
+	l.must(l.Cut("camp-1"))
+	l.submit(l.at(campServer), bookTender("e41:1"))
+	l.shutDown(campServer)
+	l.must(l.Wipe(campServer))
+	l.must(l.Heal("camp-1"))
+}
+
+func (l *lab) startUntilReady(name string) {
+	l.start(name)
+	l.awaitStatus(name, "ready", func(s client.Status) bool { return s.Ready })
+}
+
+func TestALossOfWritesIsRememberedUntilItsFileIsDeleted(t *testing.T) {
+	long.Only(t)
+	for name, end := range map[string]func(*lab, string) error{"killed": (*lab).Kill, "wiped again": (*lab).Wipe} {
+		t.Run(name, func(t *testing.T) {
+			l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+			l.awaitSaved(campServer)
+			l.loseAWrite()
+			l.startUntilReady(campServer)
+			l.must(end(l, campServer))
+			l.startUntilReady(campServer)
+			if err := l.at(campServer).Backup(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "writes.lost") {
+				t.Fatalf("a backup gives %v", err)
+			}
+			l.shutDown(campServer)
+			l.must(os.Remove(filepath.Join(l.identityDir(campServer), "writes.lost")))
+			l.startUntilReady(campServer)
+			l.must(l.at(campServer).Backup(t.Context(), io.Discard))
+		})
+	}
+}

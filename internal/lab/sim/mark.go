@@ -11,7 +11,7 @@ import (
 // what was last synced.
 type markFile struct {
 	current, synced markState
-	lostData        bool // the folder has been replaced, and the mark has not moved since
+	lostData        bool // the folder has been replaced, and the mark has not moved since, but to gain writes while it was old
 }
 
 type markState struct {
@@ -30,11 +30,12 @@ func (p *process) noteSyncedCommits() {
 }
 
 func (p *process) keepMark(mark highwater.Mark) {
-	if mark.Commit > p.syncedCommit {
+	f, now := &p.machine.mark, p.world.now
+	stillOld := f.lostData && mark.Point() == f.current.Point() && p.reporter().Status().OldFolder != ""
+	if mark.Commit > p.syncedCommit && !stillOld {
 		p.violate("P5", "marks commit %d, though it has synced only %d", mark.Commit, p.syncedCommit)
 	}
-	f, now := &p.machine.mark, p.world.now
-	f.current.Mark, f.lostData = mark, false
+	f.current.Mark, f.lostData = mark, stillOld
 	if now >= p.markSyncedUntil {
 		f.synced, p.markSyncedUntil = f.current, now+markSyncEvery
 	}

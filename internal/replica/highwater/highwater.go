@@ -2,7 +2,8 @@
 // The shell keeps a Mark outside that folder, and a Tracker compares the two.
 //
 //  1. The mark follows only what has been synced, so a power cut never makes a folder look old.
-//  2. It stands still while the folder is old, so a restart doesn't make the replica forget that.
+//  2. It drops nothing while the folder is old, so a restart doesn't make the replica forget that. It does gain the
+//     writes that are saved meanwhile, since the operator may yet put the true folder back.
 //  3. A missing commit is waited for until a forced election has given it up. A missing tentative write may have
 //     existed nowhere else, so it is waited for only until there is nobody left to ask.
 package highwater
@@ -59,12 +60,30 @@ func (m *Mark) add(last bayou.Name) {
 	m.Write = last
 }
 
+// With returns a mark that also names some writes, as far as it has room.
+func (m Mark) With(writes []bayou.Name) Mark {
+	for _, w := range writes {
+		place := &m.Write
+		if i := slices.IndexFunc(m.Earlier[:], func(n bayou.Name) bool { return n.Seq != 0 && n.Stream == w.Stream }); i >= 0 {
+			place = &m.Earlier[i]
+		} else if m.Write.Seq != 0 && m.Write.Stream != w.Stream {
+			if i = slices.Index(m.Earlier[:], bayou.Name{}); i < 0 {
+				continue
+			}
+			place = &m.Earlier[i]
+		}
+		*place = bayou.Name{Stream: w.Stream, Seq: max(w.Seq, place.Seq)}
+	}
+	return m
+}
+
 // Point returns the mark's place in the log.
 func (m Mark) Point() bayou.Point { return bayou.Point{Commit: m.Commit, Digest: m.Digest} }
 
-// A Tracker decides whether the data folder is old, and moves the mark on while it is not.
+// A Tracker decides whether the data folder is old, and moves the mark on.
 type Tracker struct {
 	mark   Mark // as the shell was last told
+	whole  Mark // as it was before the folder was found to be old
 	folder Mark // what the folder is known to hold
 
 	// What the folder lacks of the mark. Until its commits have been read, sought may be wrong.
@@ -85,7 +104,7 @@ type unsyncedWrite struct {
 // NewTracker compares the mark with the folder's last commit, and with the last of its tentative writes in each stream. The
 // marked writes may also be among the commits, which SeekWrites finds out once they are read.
 func NewTracker(mark Mark, last bayou.CSN, saved bayou.Vector) Tracker {
-	k := Tracker{mark: mark, folder: mark, lacksCommits: last < mark.Commit}
+	k := Tracker{mark: mark, whole: mark, folder: mark, lacksCommits: last < mark.Commit}
 	if k.lacksCommits {
 		k.folder.Commit, k.folder.Digest = last, bayou.Digest{}
 	}
@@ -170,10 +189,16 @@ func (k *Tracker) CommitsSynced(last bayou.CSN) { k.moveTo(max(k.folder.Commit, 
 
 // Advance returns a new mark for the shell to keep, or nil.
 func (k *Tracker) Advance() *Mark {
-	if k.Old() || k.folder == k.mark {
+	next := k.folder
+	if k.Old() {
+		next = k.whole.With(k.folder.Writes())
+	} else {
+		k.whole = next
+	}
+	if next == k.mark {
 		return nil
 	}
-	k.mark = k.folder
+	k.mark = next
 	return new(k.mark)
 }
 

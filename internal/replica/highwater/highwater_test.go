@@ -1,6 +1,7 @@
 package highwater
 
 import (
+	"slices"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -38,5 +39,21 @@ func TestASyncDuringAStartDoesNotSetTheMarkBack(t *testing.T) {
 	k.CommitsSynced(44)
 	if mark := k.Advance(); mark != nil {
 		t.Errorf("the mark went to %+v", *mark)
+	}
+}
+
+func TestTheTrueFolderLacksWhatWasSavedOnAStandIn(t *testing.T) {
+	before, meanwhile := bayou.Name{Stream: 7, Seq: 3}, bayou.Name{Stream: 8, Seq: 2}
+	k := NewTracker(Mark{Commit: 10, Write: before}, 0, nil)
+	k.Added(bayou.Name{Stream: 7, Seq: 1}, 1) // from a peer that has only the first
+	k.Added(meanwhile, 1)
+	k.TailSynced(1, func(bayou.Name) bool { return false })
+	k.Advance()
+	if m := k.Mark(); m.Commit != 10 || m.Write != before {
+		t.Errorf("the mark has gone back to commit %d and %v", m.Commit, m.Write)
+	}
+	k = NewTracker(k.Mark(), 10, bayou.Vector{7: 3})
+	if k.SeekWrites(func(bayou.Stream) uint64 { return 0 }, true); !slices.Equal(k.Lost(), []bayou.Name{meanwhile}) {
+		t.Errorf("it misses %v", k.Lost())
 	}
 }
