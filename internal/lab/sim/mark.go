@@ -31,7 +31,7 @@ func (p *process) noteSyncedCommits() {
 
 func (p *process) keepMark(mark highwater.Mark) {
 	f, now := &p.machine.mark, p.world.now
-	stillOld := f.lostData && mark.Point() == f.current.Point() && p.reporter().Status().OldFolder != ""
+	stillOld := f.lostData && mark.Point() == f.current.Point() && (!p.loaded || p.reporter().Status().OldFolder != "")
 	if mark.Commit > p.syncedCommit && !stillOld {
 		p.violate("P5", "marks commit %d, though it has synced only %d", mark.Commit, p.syncedCommit)
 	}
