@@ -166,8 +166,16 @@ func (w *Watch) check(m wire.Revocations, list []schema.Revoked) (*Notice, error
 	return &Notice{Revocations: m, Signer: signer.Key, By: signer.Author}, nil
 }
 
-// isNews reports whether a tentative notice is worth keeping.
+// isNews reports whether a tentative notice is worth keeping. One that shuts out its own signer is not,
+// since the write itself, and the backlog ahead of that, may have to come this way.
 func (w *Watch) isNews(n *Notice, list []schema.Revoked, head *state.Tables) bool {
+	var own schema.Revocations
+	for _, r := range list {
+		own.Add(r)
+	}
+	if own.Bars(&schema.Author{Via: n.By.Via}) != schema.CauseNone {
+		return false
+	}
 	signed, noticed := 0, w.noticed()
 	for _, o := range w.tentative {
 		if o.Signer == n.Signer {

@@ -184,3 +184,20 @@ func TestAPeerIsSentOnlyTheNoticesThatItLacks(t *testing.T) {
 		t.Errorf("they are sent %v", counts)
 	}
 }
+
+// The write comes behind its camp's backlog, and can't commit once its carriers are shut out.
+func TestATentativeNoticeNeverShutsOutThoseWhoBringItsWrite(t *testing.T) {
+	laptop, dana := origintest.Notary{Name: thief.Name}, holder("dana", schema.Admin)
+	dana.Via = certified(thief).Credential
+	warrant := must(laptop.Warrant(origin.Own{Stream: laptop.Stream(1), Nonce: 1}, dana, ""))
+	ofItsSigner := wire.Revocations{Stream: warrant.ID.Stream, Credentials: []byte(warrant.Text)}
+	ofItsSigner.Rows = wire.AppendRevoked(nil, schema.Revoked{ID: "dana:1", By: "dana", Revocation: schema.Revocation{Replica: keyOf(thief.Name)}})
+	ofItsSigner.Signature = laptop.Sign(ofItsSigner.Statement())
+	voter := newVoterAmong(t)
+	voter.run()
+	for g, m := range map[*rig]wire.Revocations{newLaptop(t): ofItsSigner, voter: noticeBy(laptop, warrant, false, "dana", "crew")} {
+		if g.say(g.greeted(thief), m); len(g.db.revocations.Barred().Tentative()) > 0 {
+			t.Errorf("%s acts on %v", g.Self.Name, g.db.revocations.Barred().Tentative())
+		}
+	}
+}

@@ -72,7 +72,7 @@ func TestClashInBrowser(t *testing.T) {
 	dispatch.sees("#site-table tr", `^camp-1\s.* ago`)
 	dispatch.sees("#site-table tr", `^camp-2\s.*In touch`)
 	dispatch.sees("#site-table tr", "voter-.*The primary")
-	dispatch.sees("#site-table h3", "^9 machines")
+	dispatch.sees("#site-table h3", "^10 machines")
 	dispatch.sees("#site-table tr", `camp-2-laptop-1\s+camp-2\s+\S+\s+In touch\s+\d+ commits?\s+\d+ updates?`)
 	dispatch.inspect("sites")
 
