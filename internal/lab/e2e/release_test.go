@@ -88,6 +88,13 @@ func expectAgreement(computers []*computer, writes []client.Write) {
 	}
 }
 
+// goOnWithoutTheCamp follows the guide at an only voter whose first start is cold, and which can't link with its camp yet.
+func goOnWithoutTheCamp(office *computer) {
+	office.await("waiting for the camp", func(s client.Status) bool { return strings.Contains(s.Stalled, "--give-up camp-1") })
+	office.run("voters", "force", "--give-up", "camp-1,all:laptops")
+	office.commits(bookTender("desk:1"))
+}
+
 // An earlier release gets no link from this one, so its machine is as if cut off until it is upgraded.
 func TestAnEarlierReleaseTakesBookingsAndAsksForTheUpgrade(t *testing.T) {
 	long.Only(t)
@@ -136,7 +143,7 @@ func isCutOffUntilUpgraded(t *testing.T, old string) {
 	expectAgreement(all, nil)
 	upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
 	upgrade(office)
-	office.commits(bookTender("desk:1"))
+	goOnWithoutTheCamp(office)
 	office.await("naming the old server", func(s client.Status) bool {
 		return slices.ContainsFunc(s.Mismatches, func(m string) bool {
 			return strings.Contains(m, "link versions 3 to 3") && strings.HasSuffix(m, "upgrade server")
