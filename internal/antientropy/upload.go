@@ -31,7 +31,7 @@ type upload struct {
 	sharedAt         time.Duration   // when an answer last showed another sender
 	deadline         time.Duration   // of the oldest range
 	polledAt         time.Duration   // when ranges were last offered again
-	doneAt           []time.Duration // when the latest ranges were sent or skipped
+	doneAt           []time.Duration // when the latest ranges were sent
 }
 
 // Company is a replica's memory that another site is sending the same backlog. Its next link then asks
@@ -44,7 +44,7 @@ func (u *upload) heed(c *Company, now time.Duration, log *bayou.Log) {
 		c.until, u.metOthers = now+earlyKeptFor, false
 	}
 	if !u.begun && now < c.until && log.Uncommitted() >= repeatsMax {
-		u.shared, u.sharedAt, u.doneAt = true, now, slices.Repeat([]time.Duration{now}, polledMax)
+		u.shared, u.sharedAt = true, now
 	}
 	u.begun = true
 }
@@ -71,7 +71,7 @@ const (
 const (
 	// rangesBytesMax bounds the memory of a sender's open ranges, and so of what waits at the receiver.
 	rangesBytesMax = 24 << 20
-	// offeredMax bounds the ranges that are offered and not yet sent or skipped.
+	// offeredMax bounds the ranges that a fast link offers beyond its pace's spare ones.
 	offeredMax = 32
 	// polledMax ranges are offered again at a time, in case their other sender has stopped.
 	polledMax = 8
@@ -198,10 +198,12 @@ func (u *upload) underWay() (n int) {
 	return n
 }
 
-// hasRoom keeps the offers as far ahead as the sender has lately come in the link's lead.
+// hasRoom keeps the offers as far ahead as the link has lately carried in its lead, and some spare ones further. Skipped
+// ranges don't count: every offer may be granted, and the other senders then wait for this link to carry them all.
+// See journal/bugs/a-camp-claims-more-of-a-backlog-than-its-share.md.
 func (u *upload) hasRoom(now time.Duration, pace Pace) bool {
 	old, _ := slices.BinarySearch(u.doneAt, now-pace.lead+1)
-	return u.underWay() < 2+len(u.doneAt)-old && u.bytes < rangesBytesMax
+	return u.underWay() < pace.spare+len(u.doneAt)-old && u.bytes < rangesBytesMax
 }
 
 func (u *upload) done(now time.Duration) {
@@ -301,7 +303,6 @@ func (s *Session) HearRangeRequest(m wire.RangeRequest, now time.Duration) {
 		r.step = wanted
 	} else if r.step != skipped {
 		r.step, r.stepAt = skipped, now
-		u.done(now)
 	}
 }
 

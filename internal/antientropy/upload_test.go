@@ -43,3 +43,18 @@ func TestRangesThatWentEarlyAreNotRepeatedWithTheOneThatHeldThemUp(t *testing.T)
 		s.expect("later", want)
 	}
 }
+
+func TestASenderClaimsNoMoreForHavingSkippedMuch(t *testing.T) {
+	s := sharingSide(t)
+	s.accept(40 * 2048)
+	skipAll := func() (offers int) {
+		for _, r := range s.upload.ranges {
+			s.HearRangeRequest(wire.RangeRequest{Range: r.id, Skip: []uint64{2048}}, s.now)
+		}
+		s.Next(s.now, s.terms)
+		return s.upload.underWay()
+	}
+	if first, second := skipAll(), skipAll(); first == 0 || second != first {
+		t.Errorf("it offered %d ranges, and %d once it had skipped those", first, second)
+	}
+}
