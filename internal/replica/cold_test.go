@@ -78,3 +78,21 @@ func TestColdVotersWaitForACampThatTheyHaveOnlyEnrolled(t *testing.T) {
 		t.Errorf("after the revocation it waits for %q", got)
 	}
 }
+
+func TestColdVotersWaitForTheSuccessorOfARevokedServer(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"server", "spare"} {
+		n := founded(t, "a voter a\nserver camp ridge\n")
+		m := n.hosts[0]
+		n.run(20 * time.Second)
+		n.crash(n.machine("server"))
+		successor := certified(server)
+		successor.Name, successor.ID = name, keyOf("successor")
+		m.step(Enrolled{Key: successor, Site: "ridge"})
+		m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("server")}})})
+		n.run(20 * time.Second)
+		if got := n.awaitedAfter(m, true); !slices.Equal(got, []string{"ridge"}) {
+			t.Errorf("with a successor named %s it waits for %q", name, got)
+		}
+	}
+}

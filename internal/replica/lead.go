@@ -215,13 +215,14 @@ func (h host) liveSites(camps []string) map[string]bool {
 		stays := !hasLeft(e) && !h.db.revocations.Barred().Finally(e.Credential())
 		if e.Role == wire.Camp {
 			byServers[e.Site] = byServers[e.Site] || stays
-			unseen = slices.DeleteFunc(unseen, func(k auth.Key) bool { return k.Name == e.Name })
+			unseen = slices.DeleteFunc(unseen, func(k auth.Key) bool { return k.ID == e.Key || stays && k.Name == e.Name })
 		} else if e.Role == wire.Laptop && stays && !h.census.IsLone(e.Name) && !h.census.IsLone(e.Site) {
 			live[e.Site] = true
 		}
 	}
-	if len(unseen) > 0 { // a server has been enrolled here, and has yet to link
+	if len(unseen) > 0 { // a server has been enrolled here, and has yet to link; it may be for a camp whose others are revoked
 		camps = slices.Concat(camps, h.members.succession.own.Camps)
+		maps.DeleteFunc(byServers, func(_ string, stays bool) bool { return !stays })
 	}
 	for _, name := range camps {
 		live[name] = true
