@@ -17,7 +17,7 @@ With 35 camps that are each dark 5% of the time, 83% of such starts would wait (
 During the wait, the only voter refuses reads if its log has commits that it had not applied.
 A stolen laptop can prolong the wait until the force, by claiming commits. The simulation's administrator therefore forces in runs with a thief.
 
-The counter is one write of 28 bytes to a file in memory for each sync of the group's log. We did not time it. Nothing new is stored on disk, and reports have four optional fields that release 0.4.0 skips. A voter of that release counts as cold until it has recovered, but it elects by its own rule, so the protection begins once all voters are upgraded.
+The counter is one write of 28 bytes to a file in memory for each sync of the group's log. We did not time it. Nothing new is stored on disk, and reports have five optional fields that release 0.4.0 skips. A voter of that release counts as cold until it has recovered, but it elects by its own rule, so the protection begins once all voters are upgraded.
 
 ## The counter
 

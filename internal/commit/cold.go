@@ -19,7 +19,7 @@ import (
 //
 // A commit can be forgotten only if all the voters that held it are cold. If the cold voters suffice by
 // themselves, any one site may thus have the only copy. A poll then needs every site to have shown nothing
-// beyond the latest log, or else an administrator's force. model/cold.pml checks these rules.
+// beyond what the voters are sure of, or else an administrator's force. model/cold.pml checks these rules.
 
 // A Counter says what a voter's log must be like, if it has forgotten nothing. No log fits the zero value.
 type Counter struct {
@@ -93,20 +93,19 @@ func (g *Group) awaitedSites(answers map[uint64]testimony, own report) (names []
 	if !joint.Any(func(roster Roster) bool { return roster.Suffices(quorum.SetOf(r.found.cold...)) }) {
 		return nil
 	}
-	var reach bayou.CSN // of the latest log, from which the next primary goes on
+	var ends []reportedEnd
 	for _, v := range g.roster.Voters {
 		said, a := g.loss.reports[v.ID()].report, answers[v.ID()]
 		if v == g.self {
 			said, a.Last = own, g.log.Last()
 		}
-		if a.Last == last {
-			reach = max(reach, said.Commit, said.Proposed)
-		}
+		ends = append(ends, reportedEnd{v, a.Last, said})
 		if this := (coldVoter{said.Incarnation, slices.Contains(lost, v)}); slices.Contains(r.found.cold, v) && !slices.Contains(call.since, this) {
 			call.since, call.shown = append(call.since, this), map[string]bayou.CSN{}
 		}
 	}
 	g.loss.note(g.self.ID(), own)
+	reach := sureReach(ends, last, joint)
 	for _, s := range g.admin.sites(g.loss.inReach(), lost) {
 		if s.told() {
 			call.shown[s.Name] = max(s.Commit, s.Ahead)
@@ -119,6 +118,38 @@ func (g *Group) awaitedSites(answers map[uint64]testimony, own report) (names []
 		names = append(names, "the lone replicas")
 	}
 	return names
+}
+
+// A reportedEnd is how far a voter's log goes.
+type reportedEnd struct {
+	voter Voter
+	last  raftlog.Position
+	said  report
+}
+
+// sureReach returns the number up to which the latest log, from which the next primary goes on, has the same commits as any site.
+// A proposal counts only if enough voters hold it, or else they may have committed another in its place and forgotten that.
+// A log that ends in an earlier term than that proposal's has other proposals, whatever their numbers.
+func sureReach(ends []reportedEnd, last raftlog.Position, joint quorum.Joint) (reach bayou.CSN) {
+	for _, latest := range ends {
+		if latest.last != last {
+			continue
+		}
+		reach = max(reach, latest.said.Commit)
+		for _, e := range ends {
+			csn := min(latest.said.Proposed, max(e.said.Commit, e.said.Proposed))
+			var holders []Voter
+			for _, o := range ends {
+				if o.last.Term >= latest.said.ProposedIn && max(o.said.Commit, o.said.Proposed) >= csn {
+					holders = append(holders, o.voter)
+				}
+			}
+			if joint.Any(func(r Roster) bool { return r.Suffices(quorum.SetOf(holders...)) }) {
+				reach = max(reach, csn)
+			}
+		}
+	}
+	return reach
 }
 
 // AwaitedSites names the sites that this voter waits for because the voters have started cold.

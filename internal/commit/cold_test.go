@@ -160,3 +160,37 @@ func TestRemovalOfALostVoterBesideASnapshotWaitsForEverySite(t *testing.T) {
 		t.Error("the removal has ended")
 	}
 }
+
+// The deposed primary has the latest log, with other proposals under the numbers that the camp has shown.
+func TestColdVotersDoNotTakeOverruledProposalsForASitesCommits(t *testing.T) {
+	c := newOffices(t, []int{1, 1, 1}, 2, 1)
+	deposed, others := c.settle()
+	c.quiesce()
+	c.proposing = false
+	c.run(time.Second)
+	old := snapshots(others)
+	deposed.cut(true, others...)
+	deposed.propose(20)
+	c.run(100 * time.Millisecond)
+	deposed.crash()
+	c.await("a successor", func() bool { return c.primary() != nil && c.primary() != deposed && c.primary().group.CanPropose() })
+	c.darken(c.servers...)
+	c.primary().propose(1)
+	c.run(time.Second)
+	putBack(old...)
+	clear(c.terms)
+	clear(c.leaders)
+	c.servers[0].ahead = bayou.CSN(len(c.commits))
+	c.heal()
+	c.mustWait(others[0], "no later commits: camp-1.")
+}
+
+func TestPowerCutJustAfterACommitNeedsNoForce(t *testing.T) {
+	eachColdLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
+		c.commitOneMore()
+		c.proposing = true
+		c.servers[0].ahead = bayou.CSN(len(c.commits))
+		each(c.voters, (*voter).reboot)
+		c.settle()
+	})
+}

@@ -46,9 +46,10 @@ type report struct {
 	Hung time.Duration `cbor:",omitempty"` // how long it has waited for a disk that has stalled; release 0.4.0 doesn't send it
 
 	// Release 0.4.0 sends none of these. See cold.go.
-	Cold     doubt     `cbor:",omitempty"`
-	Proposed bayou.CSN `cbor:",omitempty"` // the last in its log, while it has no primary
-	Visitors []Lone    `cbor:",omitempty"` // since its last report
+	Cold       doubt     `cbor:",omitempty"`
+	Proposed   bayou.CSN `cbor:",omitempty"` // the last in its log, while it has no primary
+	ProposedIn uint64    `cbor:",omitempty"` // the term of that
+	Visitors   []Lone    `cbor:",omitempty"` // since its last report
 }
 
 // A doubt says whether a voter's Record puts it in doubt, or whether it is cold.
@@ -130,7 +131,7 @@ func (g *Group) report() report {
 		r.Obeys = g.force.ID
 	}
 	if !r.Led {
-		r.Sites, r.Proposed = g.host.Sites(), g.log.LastCSN(g.log.Last().Index)
+		r.Sites, r.Proposed, r.ProposedIn = g.host.Sites(), g.log.LastCSN(g.log.Last().Index), g.log.LastProposalTerm()
 	}
 	for _, req := range g.admin.requests {
 		if req.ID == r.Obeys {

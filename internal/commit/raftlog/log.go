@@ -212,6 +212,16 @@ func (l *Log) LastCSN(upTo uint64) bayou.CSN {
 	return csn
 }
 
+// LastProposalTerm returns the term of the last entry that has a proposal, or zero.
+func (l *Log) LastProposalTerm() uint64 {
+	for index := l.Last().Index; index > l.base.Index; index-- {
+		if first, _, _ := ProposalIn(l.Entry(index)); first != 0 {
+			return l.Entry(index).GetTerm()
+		}
+	}
+	return 0
+}
+
 // LastUnlogged returns the highest commit that was made but for which neither the snapshot nor an
 // entry stands, or zero. There are such only after commits have come back from a camp.
 func (l *Log) LastUnlogged(commit bayou.CSN) (unlogged bayou.CSN) {
