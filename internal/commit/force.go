@@ -36,7 +36,6 @@ const giveUpAfter = 10 * time.Second
 type Site struct {
 	Name   string
 	Heard  bool      // a replica that can speak for it has told how far it has come, on a link that is still up
-	Old    bool      // that replica runs release 0.3.0, which leaves out Ahead; only a voter of 0.3.1 can have heard it
 	Commit bayou.CSN // the last that it claims to have
 	Ahead  bayou.CSN // the last that it has shown without having the log up to there
 	Based  bool      `cbor:",omitempty"` // it starts from a base beyond the voter's log, and so can't deliver the next commit
@@ -55,13 +54,13 @@ type Site struct {
 // with adds what another voter knows of the same site.
 func (s Site) with(o Site) Site {
 	return Site{
-		s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live,
+		s.Name, s.Heard || o.Heard, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live,
 		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), slices.Concat(s.Laptops, o.Laptops), slices.Concat(s.Asked, o.Asked), s.lone || o.lone,
 	}
 }
 
 // told reports whether Commit and Ahead are all that the site has shown.
-func (s Site) told() bool { return s.Heard && !s.Old && len(s.untold()) == 0 }
+func (s Site) told() bool { return s.Heard && len(s.untold()) == 0 }
 
 // untold names the servers that the voters have yet to hear.
 func (s Site) untold() []string {
@@ -218,8 +217,6 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 	commit := a.host.Commit()
 	for _, v := range inReach {
 		switch r := a.group.loss.reports[v.ID()]; {
-		case r.Doubt == doubtUnknown:
-			return "", Refusal(v.Name + " runs a release that can't list the sites that it has heard; upgrade it first")
 		case r.Obeys != req.ID, a.group.loss.lone.owes(v, r.report):
 			return v.Name + " has yet to take this request up", ""
 		case r.Commit != commit || !r.Settled:
@@ -233,9 +230,7 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 			continue // there may be thousands, and those that are not heard are named below
 		}
 		givenUp, state := waived.covers(s), "heard"
-		if s.Old {
-			state = "runs release 0.3.0, which can't say what it has shown as final, so upgrade it if you can"
-		} else if !s.Heard {
+		if !s.Heard {
 			state = "not heard"
 		} else if untold := s.untold(); len(untold) > 0 {
 			state = "heard only in part, with " + strings.Join(untold, ", ") + " out of reach or low on disk"

@@ -40,10 +40,9 @@ type loss struct {
 	lone     loneLists
 }
 
-// declare renews the declaration in force, or takes another once that has lapsed. One that
-// names nobody, as a restored voter of release 0.3.0 makes, gives way to an administrator's.
+// declare renews the declaration in force, or takes another once that has lapsed.
 func (l *loss) declare(lost []Voter) {
-	if !l.inForce() || len(l.lost) == 0 || slices.Equal(lost, l.lost) {
+	if !l.inForce() || slices.Equal(lost, l.lost) {
 		l.lost, l.until = lost, l.clock.now+declarationLasts
 	}
 }

@@ -26,7 +26,7 @@ const (
 	kindCamps
 	kindQuestion
 	kindReply
-	kindForce // of release 0.3.0, which names no sites; it is not obeyed
+	_ // release 0.4.0 ignores messages of this kind
 )
 
 const messageBytesMax = 16 << 20
@@ -151,7 +151,6 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		return decoded(body, g.admin.stepRefusal)
 	case kindDeclaration:
 		return decoded(body, func(lost []Voter) { g.loss.declare(lost) })
-	case kindForce:
 	case kindReport:
 		return decoded(body, func(r report) { g.stepReport(from, r) })
 	case kindCamps:

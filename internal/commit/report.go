@@ -23,7 +23,6 @@ type report struct {
 	OfferedBy   string
 	Mark        bayou.Point
 
-	// Release 0.3.0 sends none of the rest.
 	Doubt      doubt
 	Heard      Heard
 	Lacks      Heard  // the same, if its log does not have that commit even as a proposal
@@ -36,9 +35,8 @@ type report struct {
 	Obeys uint64 // the ID of the one that it takes part in
 	Sites []Site // while it has no primary
 
-	SlowDisk time.Duration `cbor:",omitempty"` // see Group.SlowDisk; release 0.3.1 doesn't send it
+	SlowDisk time.Duration `cbor:",omitempty"` // see Group.SlowDisk
 
-	// Nor these.
 	KnowsLone bool          `cbor:",omitempty"`
 	Lone      []Lone        `cbor:",omitempty"` // now and then; see loneLists
 	Pace      time.Duration `cbor:",omitempty"` // see pace.go
