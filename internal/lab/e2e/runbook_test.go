@@ -20,27 +20,35 @@ import (
 
 var (
 	replicaPrompt = regexp.MustCompile(`(?m)^([\w-]+)\$ (.*)\n((?:[^$\n]*\n)*)`)
+	aboutNewLevel = regexp.MustCompile(`^Upgrade needed|this release supports`)
 	placeholder   = regexp.MustCompile(`\b(OLD|NEW|N\+1|N)\b`)
 )
 
-// An upgrade leads from one program to another, whose rules level is one higher.
+// An upgrade leads from one program to another, whose rules level is the same or one higher.
 type upgrade struct {
 	from, to         string
 	fromName, toName string
-	level            release.Level
+	fromLevel, level release.Level
 	use              []client.Write // the last has an effect that only the new level knows
 }
 
 func TestUpgradeRunbook(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	upgrade{emberline, nextRelease(t), release.Name, release.Name + "+next", nextLevel, []client.Write{probe("use:1")}}.follow(t)
+	upgrade{emberline, nextRelease(t), release.Name, release.Name + "+next", nextLevel - 1, nextLevel, []client.Write{probe("use:1")}}.follow(t)
+}
+
+// The first start of each voter is cold, and must not wait for the dark camp.
+func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	upgrade{buildCommit(t, lastRelease), emberline, "0.4.0", release.Name, 5, release.LevelMax, nil}.follow(t)
 }
 
 // follow types the commands of docs/upgrades.md, while crews write at every replica.
 // The page's comments say when a camp is dark, and when somebody uses the new level.
 func (u upgrade) follow(t *testing.T) {
-	l := startLab(t, cluster.Spec{Binary: u.from, Level: u.level - 1, Voters: 3, Camps: 2, Laptops: 1})
+	l := startLab(t, cluster.Spec{Binary: u.from, Level: u.fromLevel, Voters: 3, Camps: 2, Laptops: 1})
 	page, err := os.ReadFile("../../../docs/upgrades.md")
 	l.must(err)
 	r := runbook{lab: l, upgrade: u, folder: t.TempDir(), installed: map[string]string{}}
@@ -53,8 +61,10 @@ func (u upgrade) follow(t *testing.T) {
 		case "heal":
 			l.must(l.Heal(where))
 		case "use":
-			l.submitAll(l.at(where), u.use)
-			l.expect(l.final(l.at(where), u.use[len(u.use)-1].ID), "committed applied")
+			if len(u.use) > 0 {
+				l.submitAll(l.at(where), u.use)
+				l.expect(l.final(l.at(where), u.use[len(u.use)-1].ID), "committed applied")
+			}
 		}
 		for _, step := range replicaPrompt.FindAllStringSubmatch(block[1], -1) {
 			t.Logf("%s$ %s", step[1], step[2])
@@ -81,6 +91,7 @@ type runbook struct {
 func (r runbook) enter(name, line, want string) {
 	r.t.Helper()
 	switch words := strings.Fields(line); {
+	case words[1] == "upgrade" && r.fromLevel == r.level: // there is no level to raise
 	case words[0] == "install":
 		r.installed[name] = map[string]string{"emberline-OLD": r.from, "emberline-NEW": r.to}[words[1]]
 		r.must(r.SetBinary(name, r.installed[name]))
@@ -104,11 +115,13 @@ func (r runbook) run(name, line, want string) error {
 	if (err != nil) != fails {
 		return fmt.Errorf("%s: %v\n%s", line, err, output)
 	}
-	values := map[string]any{"OLD": r.fromName, "NEW": r.toName, "N": r.level - 1, "N+1": r.level}
+	values := map[string]any{"OLD": r.fromName, "NEW": r.toName, "N": r.fromLevel, "N+1": r.level}
 	want = placeholder.ReplaceAllStringFunc(want, func(word string) string { return fmt.Sprint(values[word]) })
 	told := strings.Join(strings.Fields(string(output)), " ")
 	for words := range strings.Lines(want) {
-		if !strings.Contains(told, strings.TrimSpace(words)) {
+		if r.fromLevel == r.level && aboutNewLevel.MatchString(words) {
+			continue
+		} else if !strings.Contains(told, strings.TrimSpace(words)) {
 			return fmt.Errorf("%s: the output lacks %q:\n%s", line, words, output)
 		}
 	}
