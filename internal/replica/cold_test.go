@@ -96,3 +96,25 @@ func TestColdVotersWaitForTheSuccessorOfARevokedServer(t *testing.T) {
 		}
 	}
 }
+
+func TestColdVotersWaitForARemovedVoterThatRanOnUntilItIsRevoked(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nb voter b\n")
+	m, removed := n.hosts[0], n.hosts[1]
+	n.run(20 * time.Second)
+	m.step(Call(func(*Service) error { _, err := m.voter.group.Admin().Begin(commit.Remove, "b"); return err }))
+	n.run(20 * time.Second)
+	if got := n.awaitedAfter(m, true); got != nil {
+		t.Fatalf("with all in reach it waits for %q", got)
+	}
+	n.crash(removed)
+	if got := n.awaitedAfter(m, true); !slices.Equal(got, []string{"b"}) {
+		t.Fatalf("it waits for %q", got)
+	}
+	n.forceIfAdvised(m)
+	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf("b")}})})
+	n.run(20 * time.Second)
+	if got := n.awaitedAfter(m, true); got != nil {
+		t.Errorf("after the revocation it waits for %q", got)
+	}
+}

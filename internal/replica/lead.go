@@ -45,6 +45,8 @@ func (r *Replica) tickLeads(links []*Link) {
 		passed := r.awake - cmp.Or(l.lead.tickedAt, r.awake)
 		l.lead.tickedAt = r.awake
 		switch {
+		case l.Peer.Greeted() && r.isVoter() && l.ToVoter() && r.members.roster.HasRemoved(l.Key.ID):
+			r.members.succession.keepCamp(l.Peer.Site) // it runs on as a camp's server does
 		case !l.Peer.Greeted() || l.ToVoter() == r.isVoter():
 		case r.isVoter():
 			r.voter.watchLead(l, passed)
@@ -216,6 +218,8 @@ func (h host) liveSites(camps []string) map[string]bool {
 		if e.Role == wire.Camp {
 			byServers[e.Site] = byServers[e.Site] || stays
 			unseen = slices.DeleteFunc(unseen, func(k auth.Key) bool { return k.ID == e.Key || stays && k.Name == e.Name })
+		} else if e.Role == wire.Voter && stays && !h.members.roster.Has(commit.Voter{Name: e.Name, Key: e.Key}) && slices.Contains(h.members.succession.own.Camps, e.Site) {
+			byServers[e.Site] = true // a removed voter that ran on; see tickLeads
 		} else if e.Role == wire.Laptop && stays && !h.census.IsLone(e.Name) && !h.census.IsLone(e.Site) {
 			live[e.Site] = true
 		}
