@@ -6,6 +6,9 @@
 and all of it was granted when it reached the ranges that nobody had. In the failing run two camps claimed 24 and 32 of the 84 ranges at once, each of which takes a `thin` link 0.9 s. The other two ran out of work and repeated
 the same last ranges. While a camp sent, its window shrank to five, so it fell behind the others and then stood idle for 4 s to find them again. How the claims fell was chance: the same code took 33.18 s and 33.33 s with seeds 2 and 3.
 
+A bisection found two steps, and neither touched the sharing of uploads. The time went to 34.27 s with f580b9a2, the second copy of waiting writes, or with b8db65b9 just after it, which we did not tell apart. It went to 35.4 s with df41e4d6,
+which adds a sum of revocations to each Hello. We take both to have only shifted the timing of the claims, but did not trace them.
+
 **Fix.** Only ranges that were sent count toward the window, and a link between sites keeps 12 spare offers open beyond them. Those look for free ranges while it sends. Links within a site keep two, as before.
 `antientropy.TestASenderClaimsNoMoreForHavingSkippedMuch` fails without the fix. The simulated test is unchanged.
 
