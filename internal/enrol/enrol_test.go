@@ -179,7 +179,7 @@ func TestNewcomerCannotEnrolAnothersKey(t *testing.T) {
 	code := o.invite("h7@office", trust.Laptop)
 	req := must(newRequest(code.secret, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
 	copy(req[secretBytes:], o.Identity.PublicKey())
-	if w := must(exchange(t.Context(), code, req)); w.Refusal == "" {
+	if w := must(exchange(t.Context(), code, func() (request, error) { return req, nil })); w.Refusal == "" {
 		t.Error("the newcomer is welcomed")
 	}
 }

@@ -72,41 +72,46 @@ type Terms struct {
 	Token string   // for the machine's user
 }
 
-// seedFile lies in the identity's folder from the first try to join until the identity does.
-const seedFile = "joining"
+// seedsDir, in the identity's folder, has a key for each code that may have enrolled it, until the identity is there.
+// A try that is known to have enrolled nobody leaves none, or all copies of the disk would join with that one key.
+const seedsDir = "joining"
 
-// keyFor returns the same key each time that a folder tries the same code, and another for any other code.
-func keyFor(dir string, code Code) (ed25519.PrivateKey, error) {
-	path := filepath.Join(dir, seedFile)
+// keyAt returns the key that an earlier try has left at path, or saves a fresh one.
+func keyAt(path string) (key ed25519.PrivateKey, fresh bool, err error) {
 	seed, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(seed) != ed25519.SeedSize {
+	if fresh = errors.Is(err, fs.ErrNotExist) || err == nil && len(seed) != ed25519.SeedSize; fresh {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
 		err = trust.WriteSecret(path, seed)
 	}
-	sum := sha256.Sum256(slices.Concat(seed, code.secret[:]))
-	return ed25519.NewKeyFromSeed(sum[:]), err
+	if err != nil {
+		return nil, false, err
+	}
+	return ed25519.NewKeyFromSeed(seed), fresh, nil
 }
 
 // Joined is to be called once the identity that Join gave is saved in dir.
-func Joined(dir string) error { return take(filepath.Join(dir, seedFile)) }
+func Joined(dir string) error { return os.RemoveAll(filepath.Join(dir, seedsDir)) }
 
 // Join redeems a code for the identity's folder dir. It can be repeated until Joined. The new key never leaves this machine.
 func Join(ctx context.Context, code Code, dir string) (*trust.Identity, Terms, error) {
-	key, err := keyFor(dir, code)
-	if err != nil {
-		return nil, Terms{}, err
-	}
-	req, err := newRequest(code.secret, key)
-	if err != nil {
-		return nil, Terms{}, err
-	}
-	w, err := exchange(ctx, code, req)
+	path := filepath.Join(dir, seedsDir, fmt.Sprintf("%x", sha256.Sum256(code.secret[:])))
+	var key ed25519.PrivateKey
+	var fresh bool
+	w, err := exchange(ctx, code, func() (req request, err error) {
+		if key, fresh, err = keyAt(path); err != nil {
+			return req, err
+		}
+		return newRequest(code.secret, key)
+	})
 	if err != nil {
 		return nil, Terms{}, err
 	}
 	if w.Refusal != "" {
-		return nil, Terms{}, fmt.Errorf("%s refused: %s", code.addr, w.Refusal)
+		if fresh {
+			err = take(path)
+		}
+		return nil, Terms{}, errors.Join(fmt.Errorf("%s refused: %s", code.addr, w.Refusal), err)
 	}
 	id, err := trust.NewIdentity(key, w.Chain)
 	if err == nil {
@@ -116,7 +121,8 @@ func Join(ctx context.Context, code Code, dir string) (*trust.Identity, Terms, e
 	return id, w.Terms, err
 }
 
-func exchange(ctx context.Context, code Code, req request) (w welcome, err error) {
+// exchange makes its request only once it has reached the inviter.
+func exchange(ctx context.Context, code Code, prepare func() (request, error)) (w welcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	dialer := tls.Dialer{Config: code.clientTLS()}
@@ -132,6 +138,10 @@ func exchange(ctx context.Context, code Code, req request) (w welcome, err error
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 
+	req, err := prepare()
+	if err != nil {
+		return w, err
+	}
 	if _, err = conn.Write(req[:]); err == nil {
 		err = json.NewDecoder(io.LimitReader(conn, welcomeBytesMax)).Decode(&w)
 	}

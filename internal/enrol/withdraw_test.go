@@ -72,6 +72,25 @@ func TestALostAnswerIsGivenAgainToItsOwnKeyOnly(t *testing.T) {
 	}
 }
 
+func TestCopiesOfAHomeWhoseJoinFailedGetKeysOfTheirOwn(t *testing.T) {
+	o, image := newOffice(t), t.TempDir()
+	code := must(o.Invite(Offer{Subject: trust.Subject{Name: "e@office", Role: trust.Laptop, Site: "office"}, Count: 2}, o.addr, time.Hour))
+	refused, diverted := code, code
+	refused.secret[0]++
+	diverted.addr = newOffice(t).addr
+	for _, bad := range []Code{refused, diverted} {
+		if _, _, err := Join(t.Context(), bad, image); err == nil {
+			t.Fatal("a bad code has worked")
+		}
+	}
+	wantJoined(t, must(o.inviteAs(trust.Lone("k1"))), image, "k1") // and its answer is lost
+	for _, name := range []string{"e-1@office", "e-2@office"} {
+		dir := t.TempDir()
+		must(0, os.CopyFS(dir, os.DirFS(image)))
+		wantJoined(t, code, dir, name)
+	}
+}
+
 func TestNamesDifferInMoreThanCase(t *testing.T) {
 	o := newOffice(t)
 	o.Names = func() map[string]bool { return map[string]bool{"k1@office": true} }

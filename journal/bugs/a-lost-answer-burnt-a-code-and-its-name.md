@@ -6,7 +6,7 @@
 
 **Cause.** `join` made a new key for each try, and the inviter kept nothing of a used code.
 
-**Fix.** `join` saves a random seed before it asks, and derives its key from that and the code. So a repeat has the same key, and a disk image with a leftover seed gets another key from another code. The inviter saves each answer, and gives it again to the same code and key.
+**Fix.** `join` saves a random key for the code before it asks, so a repeat has the same key. At first one seed served all codes, which [gave copies of a disk one key](copies-of-an-image-joined-with-one-key.md). The inviter saves each answer, and gives it again to the same code and key.
 
 Signing afresh for a repeat would have been shorter, but would hand a new token to a machine whose token has been revoked. The saved answer is sealed with the code, so the inviter's disk still holds no token.
 
