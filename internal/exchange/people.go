@@ -87,13 +87,21 @@ func ReadLeavers(r io.Reader, each func(name string) error) (ignored []string, e
 			first = r
 		}
 		for i := range min(len(first.cells), len(r.cells), len(h.headings)) {
-			if a, b := first.cells[i], r.cells[i]; h.ignores(i) && !refused[i] && keyOf(a) != keyOf(b) && (isAnswer(a) || isAnswer(b)) {
+			if a, b := first.cells[i], r.cells[i]; h.ignores(i) && !refused[i] && picksOut(a, b) {
 				refused[i] = true
 				return fmt.Errorf("%q has %.40q here and %.40q on line %d, but every row would be revoked; keep only the rows that are meant, and delete that column", h.headings[i], b, a, first.line)
 			}
 		}
 		return each(name)
 	}}).read(data, findHeader(data, "put that heading above the names", []field{fieldName}))
+}
+
+// picksOut reports whether two cells of a column differ as answers do, or as marks that have no letter or digit.
+func picksOut(a, b string) bool {
+	if keyOf(a) == "" && keyOf(b) == "" {
+		return strings.TrimSpace(a) != strings.TrimSpace(b)
+	}
+	return keyOf(a) != keyOf(b) && (isAnswer(a) || isAnswer(b))
 }
 
 // isAnswer reports whether a cell says yes or no, or is ticked.

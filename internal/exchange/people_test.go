@@ -54,6 +54,10 @@ func TestReadLeavers(t *testing.T) {
 	for file, want := range map[string]string{
 		"desk2\ne41\nname\nwt9\n":                   `error line 1: the name "desk2" stands above the header`,
 		"name,leaving\ne41,yes\nh7,no\n":            `error line 3: "leaving" has "no" here and "yes" on line 2`,
+		"name,gone\ne41,✓\nh7,\n":                   "error every row would be revoked",
+		"name,gone\ne41,☐\nh7,☑\n":                  "error every row would be revoked",
+		"name,gone\ne41,\nh7,*\n":                   "error every row would be revoked",
+		"name,gone\ne41,✓\nh7,✓\n":                  `e41; h7; the column "gone"`,
 		"name,gone\ne41,\nh7,X\n":                   "error every row would be revoked",
 		"name,leaving\ne41,yes\nE41,Yes\n":          `e41; E41; the column "leaving"`,
 		"name,expires\ne41,6m\nh7,2001-01-01\nk,\n": `e41; h7; k; the column "expires"`,
