@@ -53,6 +53,52 @@ func TestATrucksOldMachineDoesNotHideItsReplacement(t *testing.T) {
 	}
 }
 
+func TestAnOfficeThatHearsOfNamesakesAtOnceCountsBoth(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	east, laptop := g.greeted(eastVoter), wire.Member{Name: "e41@ridge", Site: "ridge", Role: wire.Laptop}
+	for _, key := range []string{"old", "new", "old"} {
+		g.pass(time.Minute, func() { g.say(east, wire.Status{Hops: 3}) })
+		g.say(east, wire.Census{wordOf(truck(1), key), wordOf(laptop, key+" laptop")})
+	}
+	west := g.greeted(wire.Member{Name: "west", Site: "office-3", Role: wire.Voter})
+	g.pass(2*local.ReportEvery, func() { g.say(west, wire.Status{Hops: 3}) })
+	wiped := newVoterAmong(t, "east", "west")
+	wiped.say(wiped.greeted(eastVoter), slices.Concat(only[wire.Census](g.sent(west))...))
+	if trucks, laptops := wiped.report().Overview().Lone.Count, len(wiped.census.Laptops()); trucks != 2 || laptops != 2 {
+		t.Errorf("it counts %d trucks and %d laptops", trucks, laptops)
+	}
+}
+
+func TestAnUnknownKeyDoesNotHideATruckThatAnEarlierReleaseListed(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	notes.Save(g.Tail, notes.Lone+truck(1).Name, struct {
+		wire.Report
+		Heard time.Time
+	}{wordOf(truck(1), "new"), g.Wall().Add(-time.Hour)})
+	must(g.Tail.Flush())
+	g.restart()
+	g.say(g.greeted(eastVoter), wire.Census{wordOf(truck(1), "old")})
+	if lone := g.report().Overview().Lone; lone.Count != 2 || lone.Silent != 1 {
+		t.Errorf("the trucks are %+v", lone)
+	}
+}
+
+func TestALaptopsOldMachineDoesNotAnswerAForceForItsReplacement(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	east, laptop := g.greeted(eastVoter), wire.Member{Name: "e41@ridge", Site: "ridge", Role: wire.Laptop}
+	for _, key := range []string{laptop.Name, "new"} {
+		g.say(east, wire.Census{wordOf(laptop, key)})
+		g.pass(time.Minute, func() { g.say(east, wire.Status{Hops: 3}) })
+	}
+	g.greeted(laptop)
+	sites := map[string]commit.Site{"ridge": {}}
+	host{g.voter}.addLaptops(sites)
+	s := sites["ridge"]
+	if unasked := slices.DeleteFunc(slices.Clone(s.Laptops), func(l string) bool { return slices.Contains(s.Asked, l) }); len(unasked) != 1 || len(s.Asked) != 1 {
+		t.Errorf("of %q it has asked %q", s.Laptops, s.Asked)
+	}
+}
+
 func TestATentativeRevocationTakesNobodyOffAForcesList(t *testing.T) {
 	g := newVoterAmong(t, "east", "west")
 	g.drop(g.greeted(truck(1)))

@@ -242,20 +242,22 @@ func (h host) liveSites(camps []string) map[string]bool {
 
 // addLaptops gives each site its laptops. Only a server's word counts for one that has no link here, or a thief could keep a force from naming it.
 func (h host) addLaptops(sites map[string]commit.Site) {
-	asked := map[string]bool{}
+	asked := map[string]bool{} // by label
 	for _, l := range h.links.greeted() {
 		if !l.Session.Answered() || !l.mayDeliver() || l.Peer.Lone() {
 			continue
 		}
-		asked[l.Key.Name] = true
+		asked[h.census.Label(wire.Report{Name: l.Key.Name, Key: l.Key.ID})] = true
 		for r := range l.census.Linked {
-			asked[r.Name] = asked[r.Name] || l.Key.Role == wire.Camp && r.Commit <= max(l.Peer.Status().Commit, h.db.head())
+			label := h.census.Label(r)
+			asked[label] = asked[label] || l.Key.Role == wire.Camp && r.Commit <= max(l.Peer.Status().Commit, h.db.head())
 		}
 	}
 	for _, e := range h.census.Laptops() {
 		if s, known := sites[e.Site]; known {
-			if s.Laptops = append(s.Laptops, e.Name); asked[e.Name] {
-				s.Asked = append(s.Asked, e.Name)
+			label := h.census.Label(e)
+			if s.Laptops = append(s.Laptops, label); asked[label] {
+				s.Asked = append(s.Asked, label)
 			}
 			sites[e.Site] = s
 		}

@@ -291,6 +291,9 @@ type Report struct {
 	// As in Status.
 	Troubles Troubles `cbor:"14,keyasint,omitempty"`
 	BackedUp int64    `cbor:"15,keyasint,omitempty"`
+
+	// Known, between voters, is for how long the key had been known when it was last heard. The greatest value is for one that release 0.4.0 listed.
+	Known time.Duration `cbor:"16,keyasint,omitempty"`
 }
 
 // Hashes asks another voter for the hashes of some commits' requests, or gives them.

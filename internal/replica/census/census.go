@@ -175,11 +175,11 @@ func (c *Census) tell(l *Link, now time.Duration) {
 	if !all && !c.IsVoter() {
 		reports = slices.DeleteFunc(reports, func(r wire.Report) bool { return !r.Linked })
 	}
-	if !c.IsVoter() {
-		for i := range reports {
-			if abridge(&reports[i], c.Self.Site); !all {
-				reports[i].Key, reports[i].Issuer = noKey, noKey
-			}
+	for i, r := range reports {
+		if c.IsVoter() {
+			reports[i] = c.find(r).forVoters(c.Wall())
+		} else if abridge(&reports[i], c.Self.Site); !all {
+			reports[i].Key, reports[i].Issuer = noKey, noKey
 		}
 	}
 	if len(reports) > 0 {

@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ import (
 type entry struct {
 	wire.Report
 	Heard time.Time // by the wall clock, which survives a restart
-	First time.Time // the same, when the entry was made
+	First time.Time // the same, when any voter first heard it; zero if release 0.4.0 did
 	By    string    // the peer that first reported it
 	Via   string    // and the one that did so last
 	// Truck says that the key has linked to a voter as a lone replica. It stays one while it visits a camp, or
@@ -91,6 +92,12 @@ func (c *Census) note(by string, r wire.Report, from source) *entry {
 	if e.Truck = e.Truck || lone; r.Retired == e.Key {
 		e.Retired = r.Retired
 	}
+	if from == votersWord && r.Known == math.MaxInt64 {
+		e.First = time.Time{}
+	} else if first := heard.Add(-r.Known); from == votersWord && r.Known > 0 && first.Before(e.First) {
+		e.First = first
+	}
+	r.Known = 0
 	later := from == ownWord || from == farewell || heard.Sub(e.Heard) >= censusSlack || from == filesWord && heard.After(e.Heard) || e.Heard.After(c.Wall())
 	if later {
 		r.Key, r.Issuer, r.Retired = e.Key, e.Issuer, e.Retired
@@ -169,8 +176,12 @@ func (c *Census) isRevoked(r wire.Report) bool { return c.revocations.Barred().F
 
 // isListed leaves out a truck that is revoked, and a machine that has been replaced: another of its name has come since it
 // was last heard, and is still in use. So whoever gives a name out again ends the wait for its old machine, unless that runs again.
+// Release 0.4.0 kept only a name's latest key, so a key that is new beside a truck of its list may well be the older one.
 func (c *Census) isListed(n *namesakes, e *entry) bool {
-	return !(e.Truck && c.isRevoked(e.Report)) && !slices.ContainsFunc(n.entries, func(o *entry) bool {
+	if e.Truck && c.isRevoked(e.Report) {
+		return false
+	}
+	return e.Truck && e.First.IsZero() || !slices.ContainsFunc(n.entries, func(o *entry) bool {
 		return o != e && o.First.After(e.Heard) && !o.HasRetired() && !c.isRevoked(o.Report)
 	})
 }
@@ -178,6 +189,13 @@ func (c *Census) isListed(n *namesakes, e *entry) bool {
 func (e *entry) asOf(now time.Time) wire.Report {
 	r := e.Report
 	r.Ago = max(now.Sub(e.Heard), 0)
+	return r
+}
+
+// forVoters adds what keeps a voter that hears of two namesakes at once from taking the old one for the replacement.
+func (e *entry) forVoters(now time.Time) wire.Report {
+	r := e.asOf(now)
+	r.Known = e.Heard.Sub(e.First) // which saturates if First is zero
 	return r
 }
 
@@ -254,6 +272,16 @@ func (c *Census) Laptops() (laptops wire.Census) {
 	}
 	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
 	return laptops
+}
+
+// Label tells the machine that a report is about from all others. It is the name, with the key if several have had that name.
+func (c *Census) Label(r wire.Report) string {
+	if n := c.names[r.Name]; n == nil || len(n.entries) == 1 {
+		return r.Name
+	} else if e := c.find(r); e != nil {
+		r.Key = e.Key
+	}
+	return r.Name + " with key " + schema.KeyID(r.Key).String()
 }
 
 // Of returns the replica of a name that was heard last. Its Ago is not brought up to date.

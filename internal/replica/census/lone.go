@@ -53,7 +53,7 @@ func (c *Census) truckChanged(n *namesakes, e *entry, news bool, from source) {
 		c.rounds.urgent = true
 	}
 	if from != votersWord {
-		if c.rounds.untold = append(c.rounds.untold, e.asOf(c.Wall())); news {
+		if c.rounds.untold = append(c.rounds.untold, e.forVoters(c.Wall())); news {
 			c.rounds.toldAt = -local.ReportEvery
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Census) lookAtTruck(l *Link) {
 func (c *Census) appendTrucks(reports wire.Census, n *namesakes) wire.Census {
 	for _, e := range n.entries {
 		if e.Truck && !c.isRevoked(e.Report) {
-			reports = append(reports, e.asOf(c.Wall()))
+			reports = append(reports, e.forVoters(c.Wall()))
 		}
 	}
 	return reports
