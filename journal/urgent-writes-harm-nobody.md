@@ -17,6 +17,7 @@ A write that would first try such time queues. For its fallbacks the units go in
 
 - **Queue every write that its camp has refused for more than a clash.** It queued plain clashes too, since the recorded answer did not tell them apart. With guarded time and request numbers, the cases that we know don't need it.
 - **Queue behind any waiting `put_hold`.** That queued writes behind a hold that had been released. Only another site's hold that is still in the view counts.
+- **Guard the slots of cancelled bookings too,** by deleting the short cut in `appendGivenBack`. That mends [a third crew's loss](../known-bugs/rules/urgent_book_of_a_cancelled_slot_costs_a_third_crew_its_unit.py), which a tester (a model) found. But 24.0% of the crowded test's urgent books then wait, and `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` fails, so the bug is open. The next thing to try is to keep the short cut only for a book with no fallback and no divert.
 - One test of dependence for `AsUrgent` and `DependsOn` was not tried, for lack of time. The second reads the committed state alone, and the first needs the backlog's slots.
 
 ## What it costs
