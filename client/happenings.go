@@ -30,7 +30,7 @@ type Happening struct {
 	Rewrite  bool      `json:"rewrite,omitzero" doc:"The write also corrects time that is over, so a cancel erases it. It is known where reason is."`
 }
 
-// HappeningsPage is a part of what has happened since some time. The last pages have what is still tentative.
+// HappeningsPage is a part of what has happened since some time. The last page also has all that is still tentative.
 type HappeningsPage struct {
 	Happenings []Happening `json:"happenings"`
 	Commit     uint64      `json:"commit" doc:"How far the log has been read. To hear of more, give it as after, and drop the happenings that are tentative or have a later commit."`

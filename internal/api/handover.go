@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"math"
-	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -101,7 +100,7 @@ func (rd *reader) listHappenings(c *call) (any, error) {
 		}
 		if err == nil {
 			for again := true; again; again = err == node.ErrViewMoved && ctx.Err() == nil {
-				found, err = handover.Read(source, q, handover.Cursor(from), limit)
+				found, err = handover.Read(source, q, from, limit)
 			}
 		}
 		if floor != 0 && (from == floor || found.Unsure) {
@@ -109,9 +108,6 @@ func (rd *reader) listHappenings(c *call) (any, error) {
 		}
 		return err
 	})
-	if err == handover.ErrOutdated {
-		return nil, problem(http.StatusGone, "after", err.Error(), "drop the happenings that are tentative, and read on after the commit of that page")
-	}
 	page := &client.HappeningsPage{Commit: uint64(found.Through), Next: uint64(found.Next)}
 	for i := range found.Items {
 		page.Happenings = append(page.Happenings, happeningOf(&found.Items[i]))

@@ -100,6 +100,30 @@ func (m midReturn) Waiting(visit func([]replica.WaitingWrite, bayou.CSN) bool) e
 	return nil
 }
 
+// An overtaken log has one waiting write, which commits as soon as it has been read.
+type overtaken struct {
+	*sessionLog
+	commit func() replica.Record
+}
+
+func (o overtaken) Waiting(visit func([]replica.WaitingWrite, bayou.CSN) bool) error {
+	r := o.commit()
+	visit([]replica.WaitingWrite{{Entry: bayou.Entry{Name: r.Name, ID: r.ID, Result: r.Row()}}}, r.Commit-1)
+	return nil
+}
+
+func TestAHandoverSaysWhatABookingHadThoughItsEditCommitsMeanwhile(t *testing.T) {
+	s := newVoter(t)
+	s.commit(book("a:1", "T-1", 1, 2))
+	log := &sessionLog{ctx: noWait(t.Context()), node: s.server.reads.node, session: new(session.Session)}
+	items := must(handover.Read(overtaken{log, func() replica.Record {
+		s.commit(client.Write{ID: "a:2", Amend: &client.Amend{Booking: "a:1", Needs: book("", "T-2", 1, 2).Book.Needs}})
+		return must(log.Log(4, 1))[0]
+	}}, handover.Query{}, 4, 10)).Items
+	same(t, len(items), 1)
+	same(t, [][]string{unitsIn(slotsOf(items[0].Was)), unitsIn(slotsOf(items[0].Slots))}, [][]string{{"T-1"}, {"T-2"}})
+}
+
 func TestAHandoverListsOnceAResultThatCameAheadOfTheLog(t *testing.T) {
 	s := newVoter(t)
 	s.commit(book("a:1", "T-1", 1, 2), book("a:2", "T-2", 1, 2))
@@ -197,7 +221,7 @@ func BenchmarkAfterAReturn(b *testing.B) {
 	}
 }
 
-func TestAHandoverPagesABacklog(t *testing.T) {
+func TestAHandoverOfABacklogIsWholeThoughItChanges(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	office := c.voter(node.Config{})
 	office.commit(numbered("a:1", "T-3", 1, 2, "ana", "Pine", ""))
@@ -220,14 +244,15 @@ func TestAHandoverPagesABacklog(t *testing.T) {
 	same(t, camp.happened(since, client.HistoryFilter{}, client.PageSize(10)), all)
 	same(t, camp.happened(since, client.HistoryFilter{Incident: "pine"}), slices.Concat(all[:2], all[len(all)-2:]))
 
-	var page client.HappeningsPage
-	const first = "GET /v1/history?since=2000-01-01T00:00:00Z&limit=10"
-	same(t, json.Unmarshal([]byte(camp.raw(first, "").text), &page), nil)
-	same(t, []any{len(page.Happenings), page.Commit, page.Next != 0 && page.Next < 1<<53}, []any{1001, 4, true})
-
-	// A write that takes an earlier place would have the next page repeat one.
-	away.Join = []string{camp.peer}
-	c.start("laptop", "laptop", away)
-	must(laptop.At(camp.url).Booking(ctx, "earlier:1", client.Timeout(20*time.Second)))
-	camp.raw(fmt.Sprint(first, "&after=", page.Next), "").want(t, 410, "after")
+	// A write takes an earlier place while a client is at the first tentative item.
+	var listed []string
+	for h, err := range camp.HistorySince(ctx, since, client.HistoryFilter{}, client.PageSize(10)) {
+		same(t, err, nil)
+		if listed = append(listed, fmt.Sprintf("%.1s %s %s %v>%v", h.State, h.Booking, h.What, unitsIn(h.Was), unitsIn(h.Now))); len(listed) == 2 {
+			away.Join = []string{camp.peer}
+			c.start("laptop", "laptop", away)
+			must(laptop.At(camp.url).Booking(ctx, "earlier:1", client.Timeout(20*time.Second)))
+		}
+	}
+	same(t, listed, all)
 }

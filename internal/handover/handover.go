@@ -83,20 +83,16 @@ func LastBefore(source Source, since uint32, floor, head bayou.CSN) (after bayou
 type Page struct {
 	Items   []Item
 	Through bayou.CSN // how far the log has been read; the items of later commits have come ahead of it
-	Next    Cursor    // zero if the page has the last of the tentative items
+	Next    bayou.CSN // zero on the last page, which has all the tentative items
 	Unsure  bool      // what some booking had before was not found, so an item may lack Was, or be missing from a filter by it
 }
 
-// Read returns a page of about limit items after a cursor.
-func Read(source Source, q Query, after Cursor, limit int) (Page, error) {
-	p := reading{Query: q, source: source, limit: limit, latest: map[string]mention{}}
-	var err error
-	if after.place() == 0 {
-		p.Through = bayou.CSN(after)
-		err = p.readLog()
-	}
+// Read returns a page of about limit items after a commit.
+func Read(source Source, q Query, after bayou.CSN, limit int) (Page, error) {
+	p := reading{Query: q, Page: Page{Through: after}, source: source, limit: limit, latest: map[string]mention{}}
+	err := p.readLog()
 	if err == nil && p.Next == 0 {
-		err = p.readWaiting(after)
+		err = p.readWaiting()
 	}
 	if err == nil {
 		err = p.lookBack()
@@ -145,7 +141,7 @@ func (p *reading) readLog() error {
 		records, err := p.source.Log(p.Through, chunk)
 		for i := range records {
 			if p.addCommit(&records[i]); p.sure >= p.limit || p.Through >= upTo {
-				p.Next = Cursor(p.Through)
+				p.Next = p.Through
 				return nil
 			}
 		}
@@ -163,8 +159,8 @@ type candidate struct {
 	unsure   bool     // that has not been found
 }
 
-// add notes what a write has changed. If it is on the page, it also makes candidates of the items.
-func (p *reading) add(w write, onPage bool) {
+// add notes what a write has changed, and makes candidates of the items.
+func (p *reading) add(w write) {
 	var whole []Item
 	for i, item := range p.skim(w) {
 		before, met := p.latest[item.ID]
@@ -172,7 +168,7 @@ func (p *reading) add(w write, onPage bool) {
 			p.latest[item.ID] = mention{w.id, w.result, i}
 		}
 		known := item.What == Booked || item.What == Refused
-		if !onPage || item.What != Amended && !p.hasLabels(item.Labels) { // only an amend may have had other labels
+		if item.What != Amended && !p.hasLabels(item.Labels) { // only an amend may have had other labels
 			continue
 		}
 		c := &candidate{Item: item, formerly: item.Labels}
@@ -210,24 +206,15 @@ var noRequest booking.Request
 // lookBack finds what the lacking candidates had before, unless the replica has forgotten it. It reads the log in order, since
 // to read one commit takes the unpacking of thousands.
 func (p *reading) lookBack() error {
-	// What a tentative write has found is the committed row, which spares it the log.
-	tentative := slices.DeleteFunc(slices.Clone(p.lacking), func(c *candidate) bool { return c.Commit != 0 })
-	rows, err := p.source.Rows(bookingsOf(tentative))
-	if err != nil {
+	if err := p.lookAtRows(); err != nil {
 		return err
 	}
-	for i, c := range tentative {
-		if rows[i].Status != 0 {
-			c.Was, c.formerly, c.unsure = rows[i].Slots, rows[i].Labels, false
-		}
-	}
-	p.lacking = slices.DeleteFunc(p.lacking, func(c *candidate) bool { return c.Commit == 0 })
 	commits, err := p.source.Commits(bookingsOf(p.lacking))
 	if err != nil {
 		return err
 	}
 	for i, c := range p.lacking {
-		c.earlier = slices.DeleteFunc(commits[i], func(commit uint64) bool { return bayou.CSN(commit) >= c.Commit })
+		c.earlier = slices.DeleteFunc(commits[i], func(commit uint64) bool { return bayou.CSN(commit) >= cmp.Or(c.Commit, p.Through+1) })
 	}
 	last := func(c *candidate) uint64 { return c.earlier[len(c.earlier)-1] }
 	for {
@@ -249,6 +236,27 @@ func (p *reading) lookBack() error {
 			}
 		}
 	}
+}
+
+// lookAtRows spares the tentative candidates the log: what they have found is the committed row, unless more has committed since.
+func (p *reading) lookAtRows() error {
+	tentative := slices.DeleteFunc(slices.Clone(p.lacking), func(c *candidate) bool { return c.Commit != 0 })
+	if len(tentative) == 0 {
+		return nil
+	}
+	rows, err := p.source.Rows(bookingsOf(tentative))
+	if err != nil {
+		return err
+	} else if later, err := p.source.Log(p.Through, 1); err != nil || len(later) > 0 {
+		return err
+	}
+	for i, c := range tentative {
+		if rows[i].Status != 0 {
+			c.Was, c.formerly, c.unsure = rows[i].Slots, rows[i].Labels, false
+		}
+	}
+	p.lacking = slices.DeleteFunc(p.lacking, func(c *candidate) bool { return c.Commit == 0 })
+	return nil
 }
 
 func bookingsOf(candidates []*candidate) (ids []string) {

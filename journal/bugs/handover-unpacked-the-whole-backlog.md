@@ -6,6 +6,6 @@
 
 **Cause.** Every waiting write was spelt out in full under the lock, and kept, before any filter was applied. The waiting writes had no pages, and these requests took no place among the long reads.
 
-**Fix.** The waiting writes are passed on undecoded, a turn's worth at a time. A request is decoded only for an item that the filter may select. They come in pages of at least 1,000, and the cursor has a hash of the writes before it, so that a changed order gets 410 and not a repeat or a gap. Each page still passes over the earlier writes, to know what their bookings had before.
+**Fix.** The waiting writes are passed on undecoded, a turn's worth at a time. A request is decoded only for an item that the filter may select. The items still come on one page, so an answer without a filter is as large as the backlog: [pages among them failed](the-handover-failed-while-a-backlog-committed.md).
 
-**Tests.** `TestAHandoverPagesABacklog`.
+**Tests.** `TestAHandoverOfABacklogIsWholeThoughItChanges`.
