@@ -241,6 +241,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.
 - [revoked-majority](revoked-majority.md): when a laptop lets in a voter that is revoked but still votes.
 - [revocation](revocation.md): whose booking it is, and which of a stolen laptop's writes stand.
+- [urgent-writes-harm-nobody](urgent-writes-harm-nobody.md): which urgent writes now wait, and how many.
 
 ## Measuring
 

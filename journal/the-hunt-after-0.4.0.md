@@ -1,3 +1,45 @@
 # The hunt after 0.4.0, and what its fixes cost
 
-TBD
+Release 0.4.0 began with 118 failing scripts. This entry says what further testing found, what went wrong in the first fixes, and what they cost. Each bug has [its own file](bugs/README.md). The testers were models that had not written the code.
+
+## What testers found
+
+Three testers took 0.4.0 itself: one the core, one the clients and one the operator's tools. They found 28 bugs that were on no list. Among them were two forks, two losses, and several wrong answers in plain use. Most of those in the command line have one cause: a command reads from a replica that is behind, says nothing, and writes on what it has read.
+
+Four more testers then took the fixes, one group each, and found 21 bugs. Sixteen are in 0.4.0 too, or are holes in a fix. The other five were made by the fixes:
+
+| The fix | What it broke |
+|-|-|
+| A tentative revocation travels by itself | [It overtook the backlog that its write waited behind](bugs/a-notice-overtook-the-backlog-that-its-write-waited-behind.md), so a camp never settled. |
+| A `join` can be repeated | Laptops that were copied from one image shared a key. |
+| Cold voters wait for every site | In two ways, they waited for sites that were in reach. |
+| The handover pages the waiting writes | It answered 410 while a backlog committed. |
+
+The simulation found a sixth: [a cut-off replica swept writes that had yet to commit](bugs/a-cut-off-replica-swept-writes-that-had-yet-to-commit.md).
+
+## What we got wrong
+
+**We excused a failing seed.** That sweep first showed as an express copy that committed late. It looked harmless, and the simulation's judge was taught to pass it. A second reader refused the excuse, and the same fault then reordered ordinary writes in another seed. Both seeds later passed again without any fix, only because other commits had shifted their timing. So debug a seed on the commit where it failed.
+
+**The cold start was modelled, and still forked in four ways.** The model checks the rule. Two of the four faults were in the list of sites to which the rule is applied, and the model takes that list as given.
+
+**The code grew.** The aim was to end no larger. Dropping the links with 0.3.1 [deleted little](dropping-links-with-0.3.1.md), and the second copy, the notices, the census and the budget for reads each added hundreds of lines.
+
+**The machine was overloaded for most of the work,** at 1.5 to 3 times its cores. So the times below are rough, and far fewer seeds ran than were planned.
+
+## What the fixes cost
+
+| Fix | Cost |
+|-|-|
+| [A second copy of waiting writes](second-copy-of-waiting-writes.md) | It takes 250 bytes a write. Opening 200,000 writes takes 1.7 s in place of 0.7. An acknowledgement and a return showed no difference beyond the noise. |
+| [The primary copies parked writes](the-primary-copies-parked-writes.md) | An edit of a book that is lost in both copies is rejected, where it waited. A write behind a gap stops its replica's covers. |
+| [Cold voters wait](cold-voters.md) | After most voters reboot together, commits wait for every site or for an administrator. So they do at the only voter's first start of this release. |
+| [No voter goes on alone](no-voter-alone.md) | Two offices need two voters each to outlive either. |
+| [Waiting for answers](waiting-for-answers-not-for-timers.md) | A stop beside a slow disk can take a minute in place of 20 s. |
+| [A force names laptops](a-census-by-key.md) | Nearly every force needs `all:laptops`. |
+| [One budget for reads](one-budget-for-reads.md) | A long read can get 503, and an answer can lack a costly warning. |
+| [Urgent writes harm nobody](urgent-writes-harm-nobody.md) | 15.6% wait in place of 12.0%. Judging one behind 200,000 writes takes 10 to 20 ms in place of 0.4. |
+| A start waits for its links | A laptop that is alone serves reads 2 to 3 s later. |
+| Each body is checked | Each new write is decoded once more. |
+
+The time to settle has not been measured again.

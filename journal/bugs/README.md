@@ -8,10 +8,14 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 
 - [A backup that was not saved counted](a-backup-that-was-not-saved-counted.md)
 - [A batch waited a minute at a voter that was catching up](a-batch-waited-at-a-voter-that-was-catching-up.md)
+- [A camp claims more of a shared backlog than its share](a-camp-claims-more-of-a-backlog-than-its-share.md)
 - [A camp gave up the sound writes behind a damaged one](a-camp-gave-up-the-writes-behind-a-gap.md)
+- [A camp revokes the token of a replacement that an office has enrolled](a-camp-revokes-the-token-of-a-replacement-from-an-office.md)
 - [A copy of a home from before its first start forked the log](a-copy-from-before-the-first-start-forked-the-log.md)
+- [A cut-off replica swept writes that had yet to commit](a-cut-off-replica-swept-writes-that-had-yet-to-commit.md)
 - [A dark neighbour kept a camp from its own hold](a-dark-neighbour-kept-a-camp-from-its-own-hold.md)
 - [A disk without hard links ended a replica that was catching up](a-disk-without-hard-links-ended-a-replica.md)
+- [A divert was rejected for hours that it had ended](a-divert-was-rejected-for-hours-that-it-had-ended.md)
 - [A failed read made a plan's condition false](a-failed-read-made-a-condition-false.md)
 - [A force didn't name a laptop that was off](a-force-did-not-name-a-laptop-that-was-off.md)
 - [A force ignored the later commits of a replaced machine that was in reach](a-force-ignored-a-replaced-machine-in-reach.md)
@@ -20,12 +24,15 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A late stick left a dark camp with nothing final](a-late-stick-left-a-dark-camp-with-nothing-final.md)
 - [One start with a long site cut a laptop off for good](a-long-site-cut-a-laptop-off.md)
 - [A lost answer burnt a code and its name](a-lost-answer-burnt-a-code-and-its-name.md)
+- [A notice overtook the backlog that its write waited behind](a-notice-overtook-the-backlog-that-its-write-waited-behind.md)
 - [A padded ticket made a write that no peer took](a-padded-ticket-cut-its-replica-off.md)
+- [A plan took a unit past its duty limit](a-plan-took-a-unit-past-its-duty-limit.md)
 - [A refused force cost a voter the requests of some commits](a-refused-force-cost-a-voter-its-requests.md)
 - [A repeated `voters remove` took out the successor](a-repeated-removal-took-out-the-successor.md)
 - [A replaced server gave a crew's name to another crew](a-replaced-server-gave-a-crews-name-away.md)
 - [A replica exited when its full disk was freed](a-replica-exited-when-its-disk-was-freed.md)
 - [A replica forgot a revocation, or never heard of it](a-replica-forgot-or-missed-a-revocation.md)
+- [A restart or a restore made a replica forget its lost writes](a-restart-or-a-restore-forgot-the-lost-writes.md)
 - [A restarted laptop refused what its server served](a-restarted-laptop-refused-what-its-server-served.md)
 - [A restore that was cut short got the advice for a damaged label](a-restore-that-was-cut-short-got-the-wrong-advice.md)
 - [A revoked token got what it had waited for](a-revoked-token-got-what-it-had-waited-for.md)
@@ -36,23 +43,38 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A spare code enrolled a revoked truck again](a-spare-code-enrolled-a-revoked-truck.md)
 - [A start on a full disk hung](a-start-on-a-full-disk-hung.md)
 - [A suspended primary took old word of a camp for fresh](a-suspended-primary-took-old-word-for-fresh.md)
+- [A ticked list revoked those who stay](a-ticked-list-revoked-those-who-stay.md)
 - [A truck served its old state while its link opened](a-truck-served-its-old-state-while-its-link-opened.md)
 - [The age of a view had no bound](a-views-age-had-no-bound.md)
 - [A wiped replica missed only its last write](a-wiped-replica-missed-only-its-last-write.md)
 - [A write that rested on a lost one got no result](a-write-that-rested-on-a-lost-one-got-no-result.md)
 - [Lists that nobody waited for held up trackers and event streams](abandoned-lists-held-up-trackers-and-streams.md)
 - [An old carried file ended a restored camp's wait](an-old-carried-file-ended-a-restored-camps-wait.md)
+- [An old laptop answered a force for its replacement](an-old-laptop-answered-a-force-for-its-replacement.md)
+- [An old machine passed for its own replacement](an-old-machine-passed-for-its-own-replacement.md)
+- [An urgent book cost another crew its unit](an-urgent-book-cost-another-crew-its-unit.md)
+- [An urgent book passed a duty limit](an-urgent-book-passed-a-duty-limit.md)
+- [An urgent book took a waiting booking's request](an-urgent-book-took-a-waiting-bookings-request.md)
+- [An urgent divert of a hold took a covered slot](an-urgent-divert-of-a-hold-took-a-covered-slot.md)
+- [An urgent rebooking was rejected for want of rights](an-urgent-rebooking-was-rejected-for-want-of-rights.md)
+- [An urgent search got a broken unit](an-urgent-search-got-a-broken-unit.md)
+- [Bookings that were taken on a stand-in folder vanished without an alarm](bookings-on-a-stand-in-folder-vanished.md)
+- [Cold voters skipped a camp whose server was being replaced](cold-voters-skipped-a-camp-whose-server-was-being-replaced.md)
+- [Cold voters skipped the office of a removed voter](cold-voters-skipped-the-office-of-a-removed-voter.md)
+- [Copies of a disk image joined with one key](copies-of-an-image-joined-with-one-key.md)
 - [Damage in one place lost acknowledged writes](damage-in-one-place-lost-waiting-writes.md)
 - [Final results rested on one disk, though there were other voters](final-results-rested-on-one-disk.md)
 - [Each handover at a dark camp took 0.7 GB](handover-unpacked-the-whole-backlog.md)
 - [Later writes passed those behind a gap, and were covered in their place](later-writes-passed-those-behind-a-gap.md)
 - [Lists of people and trucks lacked the importer's guards](lists-of-people-and-trucks-lacked-the-importers-guards.md)
 - [One refused search with many tags broke a camp's link for good](many-tags-broke-a-camps-link.md)
+- [Three needless waits after a voter's start (open)](needless-waits-after-a-voters-start.md)
 - [Odd incident names made dispatch's lists stop bookings](odd-incident-names-stopped-bookings.md)
 - [One booking that was handed on often took gigabytes](one-booking-handed-on-took-gigabytes.md)
 - [One crew's condition took the offers away from dispatch](one-crews-condition-took-the-offers.md)
 - [An open-ended booking hid a far one from lists](open-ended-booking-hid-a-far-one.md)
 - [One open page walked through all service windows under the lock](open-page-walked-all-service-windows.md)
+- [Overruled proposals hid a camp's commits from cold voters](overruled-proposals-hid-a-camps-commits-from-cold-voters.md)
 - [Reads began before a neighbour's backlog had come](reads-began-before-a-neighbours-backlog-had-come.md)
 - [`reclaim` marked a folder that was not there](reclaim-marked-a-folder-that-was-not-there.md)
 - [Replacing one of three voters made two offices for a moment](replacing-a-voter-made-two-offices.md)
@@ -61,6 +83,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [Snapshots of most voters forked the log while a camp was dark](snapshots-of-most-voters-forked-the-log.md)
 - [`status` counted on a voter whose disk hung](status-counted-on-a-voter-whose-disk-hung.md)
 - [The census went by names, in two lists](the-census-went-by-names.md)
+- [The counter outlasts a rollback (open)](the-counter-outlasts-a-rollback.md)
 - [A start spent the reserve on the shelf](the-shelf-spent-the-reserve.md)
 - [`token list` called a working token revoked](token-list-called-a-working-token-revoked.md)
 - [The look for warnings delayed the answer `booked`](warnings-delayed-the-answer.md)
