@@ -36,13 +36,14 @@ type markFile struct {
 
 	latest           atomic.Pointer[highwater.Mark]
 	changed, written signal
+	hurried, due     signal // the latest is to be synced at once; it has been written, too
 
 	file    atomic.Pointer[os.File] // nil until it has been written
 	failing bool                    // the last write failed, and that has been logged
 }
 
 func newMarkFile(cfg Config) *markFile {
-	f := &markFile{cluster: cfg.Identity.Cluster, log: cfg.Log, changed: newSignal(), written: newSignal()}
+	f := &markFile{cluster: cfg.Identity.Cluster, log: cfg.Log, changed: newSignal(), written: newSignal(), hurried: newSignal(), due: newSignal()}
 	if cfg.KeyDir != "" {
 		f.path = filepath.Join(cfg.KeyDir, MarkFile)
 	}
@@ -101,11 +102,17 @@ func (f *markFile) set(m *highwater.Mark) {
 	f.changed.raise()
 }
 
+// hurry has the latest mark synced without the usual pause.
+func (f *markFile) hurry() { f.hurried.raise() }
+
 func (f *markFile) keepWritten(ctx context.Context) {
 	for {
 		select {
 		case <-f.changed:
 			f.write()
+		case <-f.hurried:
+			f.write()
+			f.due.raise()
 		case <-ctx.Done():
 			return
 		}
@@ -126,6 +133,7 @@ func (f *markFile) keepSynced(ctx context.Context) {
 		}
 		select {
 		case <-time.After(markSyncEvery):
+		case <-f.due:
 		case <-ctx.Done():
 			return
 		}

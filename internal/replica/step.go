@@ -119,6 +119,7 @@ type Output struct {
 	Barred   *auth.Barred    // whom to shut out, if that has changed
 	Disputed *string         // as Reporter.Disputed, if that has changed
 	Mark     *highwater.Mark // to keep outside the data folder, for the next start; nothing waits for that
+	SyncMark bool            // Mark, if there is one, is to be synced at once
 	Counter  *commit.Counter // to keep in the machine's memory for the next start, before the next step or look
 
 	// StartAgain asks the shell to stop the replica and make a new one on the same folder, which will forget a season,

@@ -59,6 +59,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [An urgent rebooking was rejected for want of rights](an-urgent-rebooking-was-rejected-for-want-of-rights.md)
 - [An urgent search got a broken unit](an-urgent-search-got-a-broken-unit.md)
 - [Bookings that were taken on a stand-in folder vanished without an alarm](bookings-on-a-stand-in-folder-vanished.md)
+- [A power cut brought back the wait for writes that had been given up](a-power-cut-brought-back-writes-that-were-given-up.md)
 - [Cold voters skipped a camp whose server was being replaced](cold-voters-skipped-a-camp-whose-server-was-being-replaced.md)
 - [Cold voters skipped the office of a removed voter](cold-voters-skipped-the-office-of-a-removed-voter.md)
 - [Copies of a disk image joined with one key](copies-of-an-image-joined-with-one-key.md)

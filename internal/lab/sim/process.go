@@ -136,6 +136,9 @@ func (p *process) step(in replica.Input) replica.Output {
 		p.machine.counter = *out.Counter
 	}
 	if out.Mark != nil {
+		if out.SyncMark {
+			p.markSyncedUntil = 0
+		}
 		p.keepMark(*out.Mark)
 	}
 	if out.Saved || out.Moved {

@@ -85,6 +85,7 @@ type Tracker struct {
 	mark   Mark // as the shell was last told
 	whole  Mark // as it was before the folder was found to be old
 	folder Mark // what the folder is known to hold
+	wasOld bool // the folder has been old since the last mark that followed it
 
 	// What the folder lacks of the mark. Until its commits have been read, sought may be wrong.
 	lacksCommits bool
@@ -187,18 +188,22 @@ func (k *Tracker) TailSynced(upTo store.SyncPoint, committed func(bayou.Name) bo
 // CommitsSynced is told less than the folder holds while its history is still being read.
 func (k *Tracker) CommitsSynced(last bayou.CSN) { k.moveTo(max(k.folder.Commit, last)) }
 
+// Recovered reports whether the next mark is the first since the folder was old. The shell must sync that one at once,
+// or a power cut would bring back one that names writes which have been given up.
+func (k *Tracker) Recovered() bool { return k.wasOld && !k.Old() }
+
 // Advance returns a new mark for the shell to keep, or nil.
 func (k *Tracker) Advance() *Mark {
 	next := k.folder
 	if k.Old() {
-		next = k.whole.With(k.folder.Writes())
+		next, k.wasOld = k.whole.With(k.folder.Writes()), true
 	} else {
 		k.whole = next
 	}
 	if next == k.mark {
 		return nil
 	}
-	k.mark = next
+	k.mark, k.wasOld = next, k.Old()
 	return new(k.mark)
 }
 

@@ -57,3 +57,19 @@ func TestTheTrueFolderLacksWhatWasSavedOnAStandIn(t *testing.T) {
 		t.Errorf("it misses %v", k.Lost())
 	}
 }
+
+func TestOnlyTheMarkThatEndsAnOldFolderIsSyncedAtOnce(t *testing.T) {
+	k := NewTracker(Mark{Write: bayou.Name{Stream: 7, Seq: 3}}, 0, nil)
+	expect := func(seq uint64, want bool) {
+		t.Helper()
+		k.Added(bayou.Name{Stream: 8, Seq: seq}, 1)
+		k.TailSynced(1, func(bayou.Name) bool { return false })
+		if got := k.Recovered(); k.Advance() == nil || got != want {
+			t.Errorf("the mark of write %d is missing, or is synced at once: %v", seq, got)
+		}
+	}
+	expect(1, false)
+	k.SeekWrites(func(bayou.Stream) uint64 { return 0 }, true)
+	expect(2, true)
+	expect(3, false)
+}
