@@ -12,10 +12,10 @@ Four more testers then took the fixes, one group each, and found 21 bugs. Sixtee
 |-|-|
 | A tentative revocation travels by itself | [It overtook the backlog that its write waited behind](bugs/a-notice-overtook-the-backlog-that-its-write-waited-behind.md), so a camp never settled. |
 | A `join` can be repeated | Laptops that were copied from one image shared a key. |
-| Cold voters wait for every site | In two ways, they waited for sites that were in reach. |
-| The handover pages the waiting writes | It answered 410 while a backlog committed. |
+| Cold voters wait for every site | In two ways, they wait for sites that are in reach. Both are still open. |
+| The handover pages the waiting writes | It answered 410 while a backlog committed, so that paging was undone. |
 
-The simulation found a sixth: [a cut-off replica swept writes that had yet to commit](bugs/a-cut-off-replica-swept-writes-that-had-yet-to-commit.md).
+The simulation found two more: [a cut-off replica swept writes that had yet to commit](bugs/a-cut-off-replica-swept-writes-that-had-yet-to-commit.md), and [a power cut could bring back the wait on an old folder](bugs/a-power-cut-brought-back-writes-that-were-given-up.md).
 
 ## What we got wrong
 

@@ -27,6 +27,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A notice overtook the backlog that its write waited behind](a-notice-overtook-the-backlog-that-its-write-waited-behind.md)
 - [A padded ticket made a write that no peer took](a-padded-ticket-cut-its-replica-off.md)
 - [A plan took a unit past its duty limit](a-plan-took-a-unit-past-its-duty-limit.md)
+- [A power cut brought back the wait for writes that had been given up](a-power-cut-brought-back-writes-that-were-given-up.md)
 - [A refused force cost a voter the requests of some commits](a-refused-force-cost-a-voter-its-requests.md)
 - [A repeated `voters remove` took out the successor](a-repeated-removal-took-out-the-successor.md)
 - [A replaced server gave a crew's name to another crew](a-replaced-server-gave-a-crews-name-away.md)
@@ -59,7 +60,6 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [An urgent rebooking was rejected for want of rights](an-urgent-rebooking-was-rejected-for-want-of-rights.md)
 - [An urgent search got a broken unit](an-urgent-search-got-a-broken-unit.md)
 - [Bookings that were taken on a stand-in folder vanished without an alarm](bookings-on-a-stand-in-folder-vanished.md)
-- [A power cut brought back the wait for writes that had been given up](a-power-cut-brought-back-writes-that-were-given-up.md)
 - [Cold voters skipped a camp whose server was being replaced](cold-voters-skipped-a-camp-whose-server-was-being-replaced.md)
 - [Cold voters skipped the office of a removed voter](cold-voters-skipped-the-office-of-a-removed-voter.md)
 - [Copies of a disk image joined with one key](copies-of-an-image-joined-with-one-key.md)
@@ -85,6 +85,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [`status` counted on a voter whose disk hung](status-counted-on-a-voter-whose-disk-hung.md)
 - [The census went by names, in two lists](the-census-went-by-names.md)
 - [The counter outlasts a rollback (open)](the-counter-outlasts-a-rollback.md)
+- [The handover failed while a backlog committed](the-handover-failed-while-a-backlog-committed.md)
 - [A start spent the reserve on the shelf](the-shelf-spent-the-reserve.md)
 - [`token list` called a working token revoked](token-list-called-a-working-token-revoked.md)
 - [The look for warnings delayed the answer `booked`](warnings-delayed-the-answer.md)
