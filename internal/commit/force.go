@@ -143,7 +143,7 @@ func (a *Admin) direct(req *AdminRequest) {
 	if r := req.order.Roster; r != nil && a.decided.Epoch > r.Epoch {
 		req.cleared, req.order.Roster = true, nil // should its primary fail at once, it begins again
 	}
-	if !a.elected(req) {
+	if !a.elected(req) && !a.electedUnheard(req) {
 		inReach := g.loss.inReach()
 		var why Refusal
 		if req.awaited, why = a.judgeForce(req, inReach); why == "" {
@@ -167,6 +167,14 @@ func (a *Admin) direct(req *AdminRequest) {
 // elected reports whether a Force can no longer be taken back.
 func (a *Admin) elected(req *AdminRequest) bool {
 	return a.leader != raft.None && (a.provisional() || req.cleared)
+}
+
+// electedUnheard reports whether another voter follows a primary that a Force has made, though this one has yet to hear from that.
+func (a *Admin) electedUnheard(req *AdminRequest) bool {
+	return slices.ContainsFunc(a.decided.Voters, func(v Voter) bool {
+		r, heard := a.group.loss.reportOf(v)
+		return heard && r.Led && r.Obeys == req.ID && (req.cleared || req.order.Roster != nil && r.Joined >= req.order.Roster.Epoch)
+	})
 }
 
 // rosterOf returns a provisional roster. Its epoch passes all that voters out of reach may have used.

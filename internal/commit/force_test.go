@@ -256,3 +256,34 @@ func TestAVoterThatIsTooFewForAForceTakesNoCommitsFromACamp(t *testing.T) {
 		t.Errorf("it has gone from commit %d to %d", had, v.Commit())
 	}
 }
+
+// The voter that was asked may hear of the new primary from a follower first, and must not take that for commits elsewhere.
+func TestAForceIsNotRefusedForThePrimaryThatItHasMade(t *testing.T) {
+	t.Parallel()
+	reached := 0
+	for seed := range uint64(12) {
+		c := newCluster(t, 3, 1+seed)
+		c.settle()
+		each(c.voters, (*voter).crash)
+		each(c.voters, func(v *voter) { v.record.Moved = true; v.start() })
+		c.run(2 * reconnectTime)
+		v := c.voters[0]
+		req, err := v.group.admin.Begin(Force, "")
+		must(err)
+		leads := func(v *voter) bool { return v.group.leading() }
+		c.await("an election", func() bool { return slices.ContainsFunc(c.voters, leads) })
+		if primary := c.voters[slices.IndexFunc(c.voters, leads)]; primary != v {
+			reached++
+			v.cut(true, primary)
+			c.run(time.Second)
+			v.cut(false, primary)
+		}
+		c.await("the end of the force", func() (over bool) { over, err = v.group.admin.Outcome(req); return over })
+		if v.group.admin.End(req); err != nil {
+			t.Errorf("seed %d: %v", 1+seed, err)
+		}
+	}
+	if reached == 0 {
+		t.Error("the voter that was asked has won every election")
+	}
+}

@@ -19,6 +19,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A failed read made a plan's condition false](a-failed-read-made-a-condition-false.md)
 - [A force didn't name a laptop that was off](a-force-did-not-name-a-laptop-that-was-off.md)
 - [A force ignored the later commits of a replaced machine that was in reach](a-force-ignored-a-replaced-machine-in-reach.md)
+- [A force was refused for the primary that it had made](a-force-was-refused-for-its-own-primary.md)
 - [A handover could not finish if the heir took over 450 ms to acknowledge](a-handover-needed-its-heir-within-450-ms.md)
 - [A laptop that was catching up covered a slot that its server had covered](a-laptop-that-was-catching-up-covered-a-covered-slot.md)
 - [A late stick left a dark camp with nothing final](a-late-stick-left-a-dark-camp-with-nothing-final.md)
