@@ -35,6 +35,9 @@ var fieldLevels = [256]release.Level{
 // AgencyLevel is the rules level of incidents, attributes, duty limits, told and a tracker's rights.
 const AgencyLevel release.Level = 5
 
+// MendsLevel is the rules level of those mends of release 0.4.1 that a replica of 0.4.0 could not follow.
+const MendsLevel release.Level = 6
+
 // AgencyField returns the path of a field for which a request needs AgencyLevel, or "". Below that level no replica accepts such a request.
 func (r *Request) AgencyField() string {
 	switch op := r.Op.String(); {

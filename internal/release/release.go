@@ -34,7 +34,7 @@ const (
 	FolderMin = 6
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
-	LevelMax Level = 5 + nextStep
+	LevelMax Level = 6 + nextStep
 	// LevelMin is the lowest at which this build decides writes. A cluster that was at a lower one is at this from its first start.
 	LevelMin Level = 3
 )

@@ -69,7 +69,7 @@ func TestTheLastReleaseFollowsToLevel5AndLosesNothing(t *testing.T) {
 	l.submit(desk, writes[0])
 	l.expectNoWrite(campLaptop, "early", "first")
 
-	l.raiseLevel()
+	eventually(t, func() error { _, err := desk.Upgrade(t.Context(), 5, true); return err })
 	writes = append(writes, putTenderLimit("limit"))
 	l.submit(desk, writes[1])
 	l.awaitResult(campLaptop, "limit", "committed applied")
