@@ -20,11 +20,10 @@ import (
 
 var (
 	replicaPrompt = regexp.MustCompile(`(?m)^([\w-]+)\$ (.*)\n((?:[^$\n]*\n)*)`)
-	aboutNewLevel = regexp.MustCompile(`^Upgrade needed|this release supports`)
 	placeholder   = regexp.MustCompile(`\b(OLD|NEW|N\+1|N)\b`)
 )
 
-// An upgrade leads from one program to another, whose rules level is the same or one higher.
+// An upgrade leads from one program to another, whose rules level is one higher.
 type upgrade struct {
 	from, to         string
 	fromName, toName string
@@ -91,7 +90,6 @@ type runbook struct {
 func (r runbook) enter(name, line, want string) {
 	r.t.Helper()
 	switch words := strings.Fields(line); {
-	case words[1] == "upgrade" && r.fromLevel == r.level: // there is no level to raise
 	case words[0] == "install":
 		r.installed[name] = map[string]string{"emberline-OLD": r.from, "emberline-NEW": r.to}[words[1]]
 		r.must(r.SetBinary(name, r.installed[name]))
@@ -119,9 +117,10 @@ func (r runbook) run(name, line, want string) error {
 	want = placeholder.ReplaceAllStringFunc(want, func(word string) string { return fmt.Sprint(values[word]) })
 	told := strings.Join(strings.Fields(string(output)), " ")
 	for words := range strings.Lines(want) {
-		if r.fromLevel == r.level && aboutNewLevel.MatchString(words) {
-			continue
-		} else if !strings.Contains(told, strings.TrimSpace(words)) {
+		if len(r.use) == 0 && strings.HasPrefix(words, "Upgrade needed") { // the old release can apply all that the new level brings
+			words = "Commits are flowing."
+		}
+		if !strings.Contains(told, strings.TrimSpace(words)) {
 			return fmt.Errorf("%s: the output lacks %q:\n%s", line, words, output)
 		}
 	}
