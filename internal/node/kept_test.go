@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -23,11 +24,13 @@ import (
 func startCamp(t *testing.T) (voter *Node, camp Config) { return startWithJoiner(t, trust.Camp) }
 
 func startWithJoiner(t *testing.T, role string) (voter *Node, camp Config) {
-	t.Parallel()
 	authority, err := trust.NewAuthority()
-	if err != nil {
-		t.Fatal(err)
-	}
+	mustDo(t, err)
+	return startUnder(t, authority, role)
+}
+
+func startUnder(t *testing.T, authority *trust.Authority, role string) (voter *Node, camp Config) {
+	t.Parallel()
 	settings := func(name, role string) Config {
 		id, err := authority.Enrol(name, role)
 		if err != nil {
@@ -109,6 +112,31 @@ func TestRetireNeedsThePrimarysWordForItsCommits(t *testing.T) {
 	voter.Close()
 	if retire(time.Second) == nil {
 		t.Error("it passes, though a restore may have lost its commit")
+	}
+}
+
+// The laptop starts again to forget the season, while it waits for word of its retirement to go round.
+func TestRetireOutlastsAnArchive(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	mustDo(t, err)
+	voter, cfg := startUnder(t, authority, trust.Laptop)
+	laptop := startForTest(t, cfg)
+	commitTo(t, voter, laptop, "e41:1")
+	laptop.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	token, err := authority.Token("ops", trust.Admin, time.Time{})
+	mustDo(t, err)
+	bearer, err := cfg.Identity.Verify(token)
+	mustDo(t, err)
+	archive := replica.Write{ID: "hq:1", Request: &booking.Request{Op: booking.Archive, Before: 250_000, By: voter.cfg.Identity.Author(bearer)}}
+	_, err = voter.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{archive}, Token: token, Session: new(session.Session)})
+	mustDo(t, err)
+	mustDo(t, voter.AwaitCommit(ctx, archive.ID, ""))
+	mustDo(t, voter.Backup(ctx, io.Discard, trust.KeyID{}))
+	voter.ConfirmBackup(trust.KeyID{})
+	if left, err := Retire(ctx, cfg); left > 0 || err != nil {
+		t.Errorf("%d writes are left, and the error is %v", left, err)
 	}
 }
 

@@ -57,31 +57,33 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		}
 		err = errors.Join(err, n.Close())
 	}()
-	if err := n.shell.Load().expectMarkedWrite(ctx); err != nil {
+	err = n.acrossShells(ctx, func(sh *shell) (err error) { left, err = sh.retire(ctx, names, last); return err })
+	return left, err
+}
+
+// retire can begin again in the next shell, as when the replica forgets a season meanwhile.
+func (sh *shell) retire(ctx context.Context, names []bayou.Name, last bayou.CSN) (left int, err error) {
+	if err := sh.expectMarkedWrite(ctx); err != nil {
 		return 0, err
 	}
-	checks := time.NewTicker(retireCheckEvery)
-	defer checks.Stop()
 	for left = len(names); left > 0; {
-		select {
-		case <-checks.C:
-		case <-ctx.Done():
-			return left, nil
-		case <-n.Done():
+		if err := await(ctx, sh, time.After(retireCheckEvery)); err == ErrStopped {
+			return left, err
+		} else if err != nil {
 			return left, nil
 		}
-		n.shell.Load().look(func(r replica.Reporter) { left = max(r.Unsettled(names), r.Resending()) })
+		sh.look(func(r replica.Reporter) { left = max(r.Unsettled(names), r.Resending()) })
 	}
-	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil {
+	if err := sh.expectPrimaryAt(ctx, last); err != nil {
 		return 0, err
 	}
-	if cfg.isVoter() {
-		return 0, n.shell.Load().leaveGroup(ctx)
+	if sh.cfg.isVoter() {
+		return 0, sh.leaveGroup(ctx)
 	}
-	if err := n.shell.Load().leaveHolds(ctx); err != nil || cfg.Identity.Role != trust.Laptop {
+	if err := sh.leaveHolds(ctx); err != nil || sh.cfg.Identity.Role != trust.Laptop {
 		return 0, err
 	}
-	return 0, n.shell.Load().announceRetirement(ctx)
+	return 0, sh.announceRetirement(ctx)
 }
 
 // announceRetirement keeps later holds from waiting for a laptop. It stays on while that goes round, and answers any call that crosses it.

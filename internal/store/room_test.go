@@ -124,7 +124,7 @@ func TestNothingIsFlushedIntoAFolderThatHasGone(t *testing.T) {
 		"a table": remove("writes/*.sst"),
 		"a copy in its place": func(dir string) {
 			check(os.Rename(dir, dir+".unmounted"))
-			check(os.CopyFS(dir, os.DirFS(dir+".unmounted")))
+			check(os.CopyFS(dir, os.DirFS(copyOf(t, dir+".unmounted"))))
 		},
 	} {
 		dir := usedFolder(t)

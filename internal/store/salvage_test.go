@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -46,10 +47,16 @@ func darkCampsFolder(t *testing.T) string {
 	return dir
 }
 
+// copyOf also copies an open folder, whose stores delete their obsolete files in the background.
 func copyOf(t *testing.T, dir string) string {
-	copied := t.TempDir()
-	check(os.CopyFS(copied, os.DirFS(dir)))
-	return copied
+	for {
+		copied := t.TempDir()
+		err := os.CopyFS(copied, os.DirFS(dir))
+		if must(os.Stat(dir)); !errors.Is(err, os.ErrNotExist) {
+			check(err)
+			return copied
+		}
+	}
 }
 
 func TestASalvageKeepsEveryWriteWhoseRecordIsSound(t *testing.T) {
