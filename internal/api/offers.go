@@ -109,16 +109,17 @@ func (rd *reader) listOffers(c *call) (any, error) {
 		return nil, err
 	}
 	offers, err := stock.Offers(c.r.Context())
+	checks := rd.node.Status().Level >= booking.MendsLevel // the books can then say what they count on
 	for i := range offers {
 		count := &answer.Unfillable
 		if len(offers[i].Parts) > 0 {
 			count = &answer.Fillable
 		}
 		if *count++; *count <= asked.most {
-			offer := offerOf(&requests[i], &offers[i], c.caller.Name)
+			offer := offerOf(&requests[i], &offers[i], c.caller.Name, checks)
 			placeSearches(&offer.Unfilled, requests[i].Registered)
 			if d := offers[i].Divert; d != nil && c.oversees() {
-				offer.Divert = rd.diversionOf(c, &requests[i], d)
+				offer.Divert = rd.diversionOf(c, &requests[i], d, checks)
 			}
 			if offer.MayBeFilledBy = mayBeFilledBy[i]; i < len(noted) {
 				record, _ := rd.node.Result(noWait(c.r.Context()), &c.session, c.query.view, noted[i]) // the offer is worth having without it
@@ -131,8 +132,8 @@ func (rd *reader) listOffers(c *call) (any, error) {
 }
 
 // diversionOf reads the bookings that would lose. If one has gone meanwhile, the next offer will be another.
-func (rd *reader) diversionOf(c *call, u *state.Unfilled, d *fill.Diversion) *client.Diversion {
-	offer := offerOf(u, &fill.Offer{Parts: d.Parts}, c.caller.Name)
+func (rd *reader) diversionOf(c *call, u *state.Unfilled, d *fill.Diversion, checks bool) *client.Diversion {
+	offer := offerOf(u, &fill.Offer{Parts: d.Parts}, c.caller.Name, checks)
 	sent := &client.Diversion{Units: offer.Units, Book: *offer.Book}
 	sent.Book.Divert = d.Bookings
 	for i, unit := range sent.Units { // without a search, so that it takes just what was shown
@@ -142,10 +143,16 @@ func (rd *reader) diversionOf(c *call, u *state.Unfilled, d *fill.Diversion) *cl
 	if err != nil || slices.ContainsFunc(sent.Bookings, func(b client.Booking) bool { return b.ID == "" || b.Status != client.Active }) {
 		return nil
 	}
+	if checks {
+		sent.Book.IfVersions = map[string]string{}
+		for _, b := range sent.Bookings {
+			sent.Book.IfVersions[b.ID] = b.Version
+		}
+	}
 	return sent
 }
 
-func offerOf(u *state.Unfilled, o *fill.Offer, caller string) client.Offer {
+func offerOf(u *state.Unfilled, o *fill.Offer, caller string, checks bool) client.Offer {
 	offer := client.Offer{Unfilled: UnfilledOf(u), KeepsRest: o.Keeps}
 	if len(o.Parts) == 0 {
 		return offer
@@ -154,6 +161,9 @@ func offerOf(u *state.Unfilled, o *fill.Offer, caller string) client.Offer {
 	book.SkipHold = o.Keeps // or a site that is cut off would give the whole time to a unit that it holds
 	if u.Owner != caller {
 		book.For = u.Owner
+	}
+	if checks {
+		book.IfUnfilled, _ = listedOf(offer.Listed()) // these hours have passed the rules
 	}
 	for _, p := range o.Parts {
 		book.Needs = append(book.Needs, p.Need)

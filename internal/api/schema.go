@@ -73,20 +73,26 @@ func writeRules() map[string]map[string]rule {
 		s.MaxProperties = new(booking.AttributesMax)
 		textOf(namePattern, 0, booking.AttributeValueMax)(s.AdditionalProperties.(*huma.Schema))
 	}
+	versions := func(s *huma.Schema) {
+		s.MaxProperties = new(booking.OthersMax)
+		target(s.AdditionalProperties.(*huma.Schema))
+	}
 	tags, shift := each(schema.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
 	return map[string]map[string]rule{
 		"Batch":       {"writes": listOf(0, client.BatchMax)},
 		"Write":       {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax), "plan": listOf(1, booking.AlternativesMax)},
 		"Alternative": {"if": textOf("", 0, booking.WhereMax), "do": listOf(1, booking.PlanStepsMax)},
 		"Step":        {"id": optionalID},
-		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner, "override": override},
+		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner, "override": override, "if_versions": versions},
+		"Listed":      {"booking": target, "hours": needs},
+		"Hours":       {"start": minute, "end": minute},
 		"Positions":   {"positions": listOf(0, client.BatchMax)},
 		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime":    {"resource": name, "start": minute, "end": minute},
 		"PutHold":     {"id": target, "site": optionalName, "resources": each(schema.HoldResourcesMax, name), "start": minute, "end": minute},
 		"Amend":       {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "override": override},
-		"Release":     {"booking": target, "if_version": optionalID, "at": minute},
-		"Cancel":      {"booking": target, "if_version": optionalID},
+		"Release":     {"booking": target, "if_version": optionalID, "at": minute, "if_versions": versions},
+		"Cancel":      {"booking": target, "if_version": optionalID, "if_versions": versions},
 		"Archive":     {"before": minute},
 		"Seen":        {"marks": listOf(1, booking.MarksMax)},
 		"Told":        {"marks": listOf(1, booking.ToldMax)},
@@ -149,7 +155,7 @@ func splitWrite(schemas map[string]*huma.Schema) {
 	}
 	for _, op := range slices.Sorted(maps.Keys(operations)) {
 		one := &huma.Schema{Type: huma.TypeObject, AdditionalProperties: false, Required: []string{op}, Properties: maps.Clone(common)}
-		if one.Properties[op] = operations[op]; op != "put_resource" {
+		if one.Properties[op] = operations[op]; op != "put_resource" && op != "put_incident" {
 			delete(one.Properties, "leave")
 		}
 		if op != "plan" {

@@ -2,13 +2,14 @@ package booking
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"strings"
 
 	"emberline/internal/schema"
 )
 
-// This file has the form of a resource's attributes.
+// This file has the form of a resource's attributes, and what a put makes of them.
 
 // Limits on the attributes of one resource.
 const (
@@ -32,8 +33,7 @@ func checkAttributes(a schema.Attributes) *FieldError {
 	count := 0
 	for name, value := range a.All() {
 		if !attributeName.MatchString(name) || len(name) > AttributeNameMax {
-			return &FieldError{"attributes", fmt.Sprintf("has the name %+.40q", name),
-				fmt.Sprintf("use up to %d lower-case letters, digits and underscores, beginning with a letter", AttributeNameMax)}
+			return badAttributeName(name)
 		} else if e := checkName("attributes."+name, value, AttributeValueMax); e != nil {
 			return e
 		}
@@ -43,4 +43,31 @@ func checkAttributes(a schema.Attributes) *FieldError {
 		return tooMany("attributes", count, AttributesMax)
 	}
 	return nil
+}
+
+func checkErased(names []string) *FieldError {
+	for i, name := range names {
+		if !attributeName.MatchString(name) || len(name) > AttributeNameMax || i > 0 && name <= names[i-1] {
+			return badAttributeName(name)
+		}
+	}
+	return nil
+}
+
+func badAttributeName(name string) *FieldError {
+	return &FieldError{"attributes", fmt.Sprintf("has the name %+.40q", name),
+		fmt.Sprintf("use up to %d lower-case letters, digits and underscores, beginning with a letter", AttributeNameMax)}
+}
+
+// attributesOver returns the attributes with which a put leaves a resource that has some.
+func (r *Request) attributesOver(had schema.Attributes) schema.Attributes {
+	if r.LeavesMore == 0 {
+		return r.Resource.Attributes
+	}
+	values := had.Map()
+	maps.Insert(values, r.Resource.Attributes.All())
+	for _, name := range r.Erases {
+		delete(values, name)
+	}
+	return schema.AttributesOf(values)
 }

@@ -87,11 +87,17 @@ func Explain(r state.Reader, id string, req *Request, res *schema.Result) string
 	case schema.CauseTooMany:
 		if req != nil && (req.Op == PutIncident || req.Op == PutLimit) {
 			return fmt.Sprintf("there can be only %d incidents and %d duty limits; remove some", register.IncidentsMax, register.LimitsMax)
+		} else if req != nil && req.Op == Put {
+			return fmt.Sprintf("a resource can have only %d attributes; erase some", AttributesMax)
 		}
 		return fmt.Sprintf("there can be only %d holds that are not over, %d in all, and %d service windows of one resource; end some", HoldsMax, HoldsKeptMax, ServiceWindowsMax)
 	case schema.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
 			return "the hold had changed since its replica looked at it"
+		} else if req != nil && req.Op == PutIncident {
+			return "the incident is not registered, or no longer; give its place to register it"
+		} else if req != nil && explainStale(r, req) != "" {
+			return explainStale(r, req)
 		}
 		return "the booking has changed since the version that this write names; look at it again"
 	case schema.CauseAmbiguous:
@@ -230,6 +236,11 @@ func explainNeed(r state.Reader, id string, req *Request, res *schema.Result) st
 			if h.Booking != id {
 				reason = wanted + " is held by " + h.Booking
 				break
+			}
+		}
+		for i := 0; req != nil && i < len(req.IfVersions) && res.Outcome == schema.Rejected; i++ {
+			if v := req.IfVersions[i]; v.hasOtherVersion(r) {
+				reason += ", and " + v.Booking + " was not diverted, since it has changed"
 			}
 		}
 	case schema.CauseOutOfService:

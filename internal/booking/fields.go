@@ -24,6 +24,10 @@ const (
 	tagAtIncident = 10 // the byte 1
 	tagAttributes = 11 // the byte 1, and the state.Attributes
 
+	tagIfUnfilled = 12 // see Listing
+	tagIfVersions = 13 // see appendVersions
+	tagLeaveMore  = 14 // one byte of the Parts that tagLeave can't have, and the names of the attributes to erase
+
 	tagWishes     = ReplicaTagsFrom // one byte of flags
 	tagShown      = 129             // see appendShown
 	tagSecret     = 130             // the bytes
@@ -76,6 +80,7 @@ const (
 
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagOverride, tagAtIncident, tagAttributes,
+	tagIfUnfilled, tagIfVersions, tagLeaveMore,
 	tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
 	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagMade, tagRewrite, tagInFull, tagUnsettled,
 	tagPlaces, tagStepsShown, tagStepHints, tagKeeping, tagPending,
@@ -143,6 +148,17 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 	case tagAttributes:
 		if r.Describes {
 			return append(append(b, 1), r.Resource.Attributes...)
+		}
+	case tagIfUnfilled:
+		if r.IfUnfilled != nil {
+			return r.IfUnfilled.append(b)
+		}
+	case tagIfVersions:
+		return appendVersions(b, r.IfVersions)
+	case tagLeaveMore:
+		b = appendUnlessZero(b, byte(r.LeavesMore))
+		for _, name := range r.Erases {
+			b = schema.AppendText(b, name)
 		}
 	case tagWishes:
 		return appendUnlessZero(b, flagIf(r.Keep, wishKeep)|flagIf(r.SkipHold, wishSkipHold)|flagIf(r.Urgent, wishUrgent)|flagIf(r.Pressing, wishPressing))
@@ -240,7 +256,7 @@ func (r *Request) readAttributes(level release.Level, also uint8) error {
 	}
 	if r.Attributes = string(others); level < PastLevel && r.namesManySlots() {
 		return errBody // an earlier release could read neither its result nor its columns
-	} else if level < AgencyLevel && r.hasAgencyStep() {
+	} else if r.hasStepAbove(level) {
 		return errBody // as it is to an earlier release, since the fields of steps lie inside the plan's own
 	}
 	return nil
@@ -292,6 +308,15 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 	case tagAttributes:
 		r.Describes, r.Resource.Attributes = in.Byte() == 1, schema.Attributes(in.Rest())
 		return r.Describes && r.Op == Put && r.Resource.Attributes.IsSound()
+	case tagIfUnfilled:
+		return r.readListing(&in)
+	case tagIfVersions:
+		return r.readVersions(&in)
+	case tagLeaveMore:
+		for r.LeavesMore = Parts(in.Byte()); in.Rest() != "" && len(r.Erases) < AttributesMax; {
+			r.Erases = append(r.Erases, in.Text())
+		}
+		return in.Done() && r.LeavesMore != 0 && (r.Op == Put || r.Op == PutIncident && r.Erases == nil)
 	case tagWishes:
 		wishes := in.Count(wishAll)
 		if sound = wishes != 0 && in.Done() && (r.Op.books() || r.Op == Plan && wishes == wishKeep || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {

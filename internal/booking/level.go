@@ -30,6 +30,7 @@ var fieldLevels = [256]release.Level{
 	tagMade: 4, tagRewrite: 4, tagInFull: 4, tagUnsettled: 4,
 	tagKeeping: 4, tagPlaces: 4, tagSending: 4,
 	tagOverride: AgencyLevel, tagAtIncident: AgencyLevel, tagAttributes: AgencyLevel,
+	tagIfUnfilled: MendsLevel, tagIfVersions: MendsLevel, tagLeaveMore: MendsLevel,
 }
 
 // AgencyLevel is the rules level of incidents, attributes, duty limits, told and a tracker's rights.
@@ -38,8 +39,33 @@ const AgencyLevel release.Level = 5
 // MendsLevel is the rules level of those mends of release 0.4.1 that a replica of 0.4.0 could not follow.
 const MendsLevel release.Level = 6
 
-// AgencyField returns the path of a field for which a request needs AgencyLevel, or "". Below that level no replica accepts such a request.
-func (r *Request) AgencyField() string {
+// FieldAbove returns the path of a field for which a request needs a higher level than the one in force, and that level.
+// It knows those from AgencyLevel on, which no replica accepts below their level. Otherwise the path is empty.
+func (r *Request) FieldAbove(inForce release.Level) (path string, needs release.Level) {
+	if inForce >= MendsLevel {
+		return "", 0
+	}
+	switch op := r.Op.String(); {
+	case r.IfUnfilled != nil:
+		return op + ".if_unfilled", MendsLevel
+	case len(r.IfVersions) > 0:
+		return op + ".if_versions", MendsLevel
+	case r.LeavesMore != 0:
+		return "leave", MendsLevel
+	case inForce < AgencyLevel:
+		if path = r.agencyField(); path != "" {
+			return path, AgencyLevel
+		}
+	}
+	for i := range r.Steps {
+		if path, needs = r.Steps[i].FieldAbove(inForce); path != "" {
+			return r.StepField(i) + "." + path, needs
+		}
+	}
+	return "", 0
+}
+
+func (r *Request) agencyField() string {
 	switch op := r.Op.String(); {
 	case r.By.Rights == schema.Track:
 		return "Authorization"
@@ -59,17 +85,13 @@ func (r *Request) AgencyField() string {
 			}
 		}
 	}
-	for i := range r.Steps {
-		if field := r.Steps[i].AgencyField(); field != "" {
-			return r.StepField(i) + "." + field
-		}
-	}
 	return ""
 }
 
-func (r *Request) hasAgencyStep() bool {
+// hasStepAbove reports whether a step has a field of a higher level.
+func (r *Request) hasStepAbove(level release.Level) bool {
 	for i := range r.Steps {
-		if r.Steps[i].Override != "" || r.Steps[i].AtIncident {
+		if s := &r.Steps[i]; level < AgencyLevel && (s.Override != "" || s.AtIncident) || level < MendsLevel && (s.IfUnfilled != nil || len(s.IfVersions) > 0) {
 			return true
 		}
 	}

@@ -19,15 +19,21 @@ const LimitWindowMax = 31 * 24 * 60
 // A putIncidentOp registers an incident, replaces it or removes it.
 type putIncidentOp struct{}
 
-func (r *Request) incidentRow() string {
+// incidentWith returns the row of the request's incident, with some parts taken from another unless that is nil.
+func (r *Request) incidentWith(p Parts, other *register.Incident) string {
 	if r.Removes {
 		return ""
 	}
-	return r.Registration.Row()
+	i := *r.Registration
+	if other != nil {
+		setIf(&i.At, other.At, p&PlacePart != 0)
+		setIf(&i.Priority, other.Priority, p&PriorityPart != 0)
+	}
+	return i.Row()
 }
 
 func (putIncidentOp) append(b []byte, r *Request) []byte {
-	return append(schema.AppendText(b, r.Registration.Name), r.incidentRow()...)
+	return append(schema.AppendText(b, r.Registration.Name), r.incidentWith(0, nil)...)
 }
 
 func (putIncidentOp) read(in reader, r *Request) bool {
@@ -53,7 +59,7 @@ func (putIncidentOp) check(r *Request) *FieldError {
 }
 
 func (putIncidentOp) couldGive(r *Request, e *schema.Effect) bool {
-	return e.Kind == schema.PutIncident && e.Of == r.Registration.Name && e.Note == r.incidentRow()
+	return e.Kind == schema.PutIncident && e.Of == r.Registration.Name && e.Note == r.incidentWith(r.LeavesMore, register.ReadIncident(e.Of, e.Note))
 }
 
 func (putIncidentOp) target(r *Request) schema.Target {
@@ -61,26 +67,33 @@ func (putIncidentOp) target(r *Request) schema.Target {
 }
 
 func (putIncidentOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
-	full := len(r.Incidents()) >= register.IncidentsMax && r.Incident(req.Registration.Name) == nil
-	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutIncident, Of: req.Registration.Name, Note: req.incidentRow()}, full)
+	known, later, sets := r.Incident(req.Registration.Name), superseded(r, w, req), wholeRow
+	if req.LeavesMore != 0 {
+		sets = (PlacePart | PriorityPart) &^ req.LeavesMore
+	}
+	switch {
+	case later&(wholeRow|sets) != 0, later != 0 && req.Removes, sets == wholeRow && later == PlacePart|PriorityPart:
+		res.Cause = schema.CauseSuperseded
+	case known == nil && req.LeavesMore == PlacePart: // a new priority must not bring back one that has been removed
+		res.Cause = schema.CauseChanged
+	case known == nil && !req.Removes && len(r.Incidents()) >= register.IncidentsMax:
+		res.Cause = schema.CauseTooMany
+	default:
+		// As with a resource, the put as it was sent comes first even if it doesn't stand.
+		for _, row := range slices.Compact([]string{req.incidentWith(req.LeavesMore, known), req.incidentWith(req.LeavesMore|later, known)}) {
+			*res.Add(schema.PutIncident) = schema.Effect{Kind: schema.PutIncident, Of: req.Registration.Name, Note: row}
+		}
+		res.Outcome = schema.Applied
+		addOrder(w, req, res, sets)
+	}
 	return len(r.Incidents()) / entriesPerWork
 }
 
 // entriesPerWork is how many rows of the register are copied in one unit of work.
 const entriesPerWork = 64
 
-func putEntry(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, e schema.Effect, full bool) {
-	const wholeRow = 1
-	switch {
-	case superseded(r, w, req) != 0:
-		res.Cause = schema.CauseSuperseded
-	case full && !req.Removes:
-		res.Cause = schema.CauseTooMany
-	default:
-		*res.Add(e.Kind), res.Outcome = e, schema.Applied
-		addOrder(w, req, res, wholeRow)
-	}
-}
+// wholeRow is the part that a put sets if it leaves none.
+const wholeRow Parts = 1
 
 // A putLimitOp sets a duty limit, replaces it or removes it. The bookings that there are stay as they are.
 type putLimitOp struct{}
@@ -135,6 +148,13 @@ func (putLimitOp) target(r *Request) schema.Target {
 
 func (putLimitOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
 	full := len(r.Limits()) >= register.LimitsMax && !slices.ContainsFunc(r.Limits(), func(l *register.Limit) bool { return l.ID == req.Limit.ID })
-	putEntry(r, w, req, res, schema.Effect{Kind: schema.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, full)
+	if superseded(r, w, req) != 0 {
+		res.Cause = schema.CauseSuperseded
+	} else if full && !req.Removes {
+		res.Cause = schema.CauseTooMany
+	} else {
+		*res.Add(schema.PutLimit), res.Outcome = schema.Effect{Kind: schema.PutLimit, Of: req.Limit.ID, Note: req.limitRow()}, schema.Applied
+		addOrder(w, req, res, wholeRow)
+	}
 	return 0
 }

@@ -177,7 +177,8 @@ func TestWhatIsNewNeedsItsLevel(t *testing.T) {
 	} {
 		f := newFire(t)
 		f.rules.FirstLevel = AgencyLevel - 1
-		equal(t, "the field", c.write.AgencyField(), field)
+		named, _ := c.write.FieldAbove(AgencyLevel - 1)
+		equal(t, "the field", named, field)
 		f.do("x:1", c.write, c.want)
 	}
 }

@@ -50,6 +50,8 @@ type Request struct {
 	Op                   Op
 	Booking              string             // Amend, Cancel, Release: the target
 	IfVersion            string             // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
+	IfVersions           []Versioned        // Book, Cancel, Release: those of other bookings, in the order of their ids; see unchanged.go
+	IfUnfilled           *Listing           // Book: what its request must still need
 	Needs                []Need             // Book, Amend
 	For                  string             // Book, Amend: the owner, if it is not the author or is to change
 	Crew, Incident, Note string             // Book, and Amend as far as Sets goes; the note is also for Revoke
@@ -59,7 +61,9 @@ type Request struct {
 	Divert               []string           // Book: the bookings and holds that it may displace
 	Override             string             // Book, Amend: why no duty limit is to bind it
 	AtIncident           bool               // Book, Amend: a need may have no other place than the incident's; see LacksPlace
-	Describes            bool               // Put: it replaces the resource's attributes
+	Describes            bool               // Put: it sets the resource's attributes
+	LeavesMore           Parts              // Put, PutIncident: see Leave
+	Erases               []string           // Put, if it leaves the other attributes: the names of those to erase, in order
 	Removes              bool               // PutIncident, PutLimit: only the name or the id counts
 	Registration         *register.Incident // PutIncident
 	Limit                *register.Limit    // PutLimit
@@ -96,6 +100,7 @@ type Request struct {
 	stated    string             // a book's own id, if a receipt has stated its row before the book has come
 	misjudged bool               // Book, Plan: its refusal as no_rights stands, though it has the rights by now
 	meant     *schema.RequestRow // Book: its meantRequest, if it gives a number
+	stale     bool               // see compareWithSeen
 	noted     string             // Book: the write whose note it takes over; see inheritedNote
 	twins     []string           // of which it names one ambiguously; see resolve
 	looked    int                // earlier edits of its row

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/schema"
 )
@@ -25,9 +24,9 @@ func (e *LevelError) Error() string {
 
 func (sv *Service) checkLevel(c *WriteCall) error {
 	level := sv.db.level()
-	for i := 0; level < booking.AgencyLevel && i < len(c.Writes); i++ {
-		if field := c.Writes[i].Request.AgencyField(); field != "" {
-			return &LevelError{Index: i, Field: field, Needs: booking.AgencyLevel, InForce: level}
+	for i := 0; i < len(c.Writes); i++ {
+		if field, needs := c.Writes[i].Request.FieldAbove(level); field != "" {
+			return &LevelError{Index: i, Field: field, Needs: needs, InForce: level}
 		}
 	}
 	return nil

@@ -10,33 +10,49 @@ import (
 
 // This file follows spec/agency.md, "Incidents" and "Duty limits".
 
-const incidentsMax, limitsMax, lowestPriority = 4096, 64, 5
-
-// enter takes a write that sets or removes one row of a table.
-func enter[T any](m *Model, e *client.Entry, about subject, table map[string]T, row T, removes bool, most int) verdict {
-	_, known := table[about.id]
-	switch {
-	case m.overtaken(about, e, termsPart) != 0:
-		return rejected(client.Superseded)
-	case removes:
-		delete(table, about.id)
-	case !known && len(table) == most:
-		return rejected("too_many")
-	default:
-		table[about.id] = row
-	}
-	m.noteEdit(about, e, termsPart)
-	return verdict{outcome: client.Applied}
-}
+const incidentsMax, limitsMax, attributesMax, lowestPriority = 4096, 64, 32, 5
 
 func (m *Model) putIncident(e *client.Entry) verdict {
-	op := e.Write.PutIncident
-	return enter(m, e, subject{authorOf(e).Name, ofIncident, m.fleet.fold(op.Name)}, m.incidents, op, op.Remove, incidentsMax)
+	op := *e.Write.PutIncident
+	about := subject{authorOf(e).Name, ofIncident, m.fleet.fold(op.Name)}
+	asked := positionPart.when(!slices.Contains(e.Write.Leave, "position")) | termsPart.when(!slices.Contains(e.Write.Leave, "priority"))
+	sets, old := asked&^m.overtaken(about, e, asked), m.incidents[about.id]
+	switch {
+	case sets == 0, op.Remove && sets != asked:
+		return rejected(client.Superseded)
+	case op.Remove:
+		delete(m.incidents, about.id)
+	case old == nil && asked&positionPart == 0:
+		return rejected(client.Changed)
+	case old == nil && len(m.incidents) == incidentsMax:
+		return rejected("too_many")
+	default:
+		if old != nil && sets&positionPart == 0 {
+			op.Lat, op.Lon = old.Lat, old.Lon
+		} else if old != nil && sets&termsPart == 0 {
+			op.Priority = old.Priority
+		}
+		m.incidents[about.id] = &op
+	}
+	m.noteEdit(about, e, asked)
+	return verdict{outcome: client.Applied}
 }
 
 func (m *Model) putLimit(e *client.Entry) verdict {
 	op := e.Write.PutLimit
-	return enter(m, e, subject{authorOf(e).Name, ofLimit, op.ID}, m.limits, op, op.Remove, limitsMax)
+	about := subject{authorOf(e).Name, ofLimit, op.ID}
+	switch {
+	case m.overtaken(about, e, termsPart) != 0:
+		return rejected(client.Superseded)
+	case op.Remove:
+		delete(m.limits, op.ID)
+	case m.limits[op.ID] == nil && len(m.limits) == limitsMax:
+		return rejected("too_many")
+	default:
+		m.limits[op.ID] = op
+	}
+	m.noteEdit(about, e, termsPart)
+	return verdict{outcome: client.Applied}
 }
 
 // placeOf returns where an incident is, or nil if it is not registered.

@@ -103,7 +103,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 		}
 		m.numberAsDouble(&own.meant, e.Write.Book.Incident)
 	}
-	aside := m.setAside(e, e.Write.Book.Divert)
+	aside := m.setAside(e, own.diverts)
 	granted := choose(m.ways(e, e.Write.Book.Needs, nil))
 	if m.displace(e, aside, granted); granted == nil {
 		return m.unfilled()

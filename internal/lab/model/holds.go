@@ -218,6 +218,8 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	if m.noteMeant(e); e.Result.Cause == client.Filled { // which is judged by itself
 		add(client.Filled, e.Write.Book == nil)
 	}
+	m.compareWithSeen(e)
+	add(client.BreachEdited, own.stale)
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]

@@ -38,7 +38,7 @@ type asker struct {
 
 func (m *Model) ask(e *client.Entry) {
 	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), places: e.Places, got: e.Result.Slots, moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
-		m.asker.divert = e.Write.Book.Divert
+		m.asker.divert = m.record(e.Write.ID).diverts
 	}
 	m.asker.near, m.asker.now = m.placeOf(m.incidentOf(e.Write)), minuteOf(e.CommittedAt)
 	m.asker.unbound, m.asker.covered = overrides(e.Write), isCovered(e) && m.isStillCovered(e)
@@ -100,11 +100,12 @@ func (m *Model) wanted(needs []client.Need) (slots []slot) {
 // wouldGetItsWay reports whether a plain book or amend would get its first choices as the next commit.
 func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 	m.noteMeant(e)
+	m.compareWithSeen(e)
 	m.ask(e)
 	m.late = m.lateUntil(e)
 	b, needs := m.record(targetOf(e.Write)), []client.Need(nil)
 	switch op := e.Write; {
-	case op.Book != nil && m.rivalOfBook(e) == nil:
+	case op.Book != nil && m.rivalOfBook(e) == nil && !b.stale:
 		needs = op.Book.Needs
 	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "" && (op.Amend.Incident == nil || !m.isFilled(&b.booking, *op.Amend.Incident)):
 		needs = op.Amend.Needs

@@ -89,6 +89,8 @@ type record struct {
 	cancelledBy []string // the crews that did so
 
 	meant       booking       // the number and the labels of the request that its book is for
+	diverts     []string      // the names that count among those of its book
+	stale       bool          // its write counts on something that has changed
 	listedUnder ownedRequest  // the want that its book has last stood for
 	part        *record       // the last amend that has lost time while its booking stood
 	made        *client.Entry // that book
@@ -238,6 +240,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	if free {
 		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.spares(e)}
 		m.noteMeant(e)
+		m.compareWithSeen(e)
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}
@@ -294,7 +297,7 @@ func Asked(w *client.Write) client.Write {
 		bare.Amend.Keep, bare.Amend.HoldFirst, bare.Amend.Rewrite = nil, nil, false
 	}
 	if w.Cancel != nil {
-		bare.Cancel = &client.Cancel{Booking: w.Cancel.Booking, IfVersion: w.Cancel.IfVersion}
+		bare.Cancel = &client.Cancel{Booking: w.Cancel.Booking, IfVersion: w.Cancel.IfVersion, IfVersions: w.Cancel.IfVersions}
 	}
 	bare.Keep, bare.Plan = nil, nil
 	for _, a := range w.Plan {
@@ -314,6 +317,8 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 	switch {
 	case m.isRevoked(by):
 		return rejected("token_revoked", "replica_revoked")
+	case own.stale && w.Book == nil && !m.hasRights(by, w): // whose booking it is need not be looked at
+		return rejected(client.Changed, "no_rights", notOwner)
 	case !m.hasRights(by, w):
 		return rejected("no_rights", notOwner)
 	case m.isLate(w):
@@ -323,6 +328,8 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 			return rejected(client.Changed)
 		}
 		return rejected(e.Shown.Cause)
+	case own.stale:
+		return rejected(client.Changed)
 	case (w.Book != nil || w.OutOfService != nil) && (own.cancelled || slices.Contains(own.cancelledBy, ownerNamedIn(e))):
 		if w.Book != nil {
 			if worked, _ := m.catchUp(e, own, ownerNamedIn(e), "", false); worked {

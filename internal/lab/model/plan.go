@@ -67,6 +67,7 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 			m.outdatedSteps[steps[i].Write.ID] = m.changed(&steps[i], b, cmp.Or(b.version, b.id))
 		}
 		m.noteMeant(&steps[i])
+		m.compareWithSeen(&steps[i])
 	}
 	misjudged := e.Result.Cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRightsForSteps(authorOf(e))
 	v, free := m.takeID(e)

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"slices"
 
 	"emberline/client"
@@ -20,6 +21,15 @@ func (m *Model) put(e *client.Entry) verdict {
 		return rejected(client.Superseded)
 	}
 	old, known := m.fleet.get(r.ID)
+	if known && sets&attributesPart != 0 && slices.Contains(e.Write.Leave, "attributes") {
+		r.Attributes = map[string]string{}
+		maps.Copy(r.Attributes, old.Attributes)
+		maps.Copy(r.Attributes, e.Write.PutResource.Attributes)
+	}
+	r.Attributes = maps.Clone(r.Attributes)
+	if maps.DeleteFunc(r.Attributes, func(_, value string) bool { return value == "" }); len(r.Attributes) > attributesMax {
+		return rejected("too_many")
+	}
 	if known {
 		if r.ID = old.ID; sets&positionPart == 0 {
 			r.Lat, r.Lon = old.Lat, old.Lon

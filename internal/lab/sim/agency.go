@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -60,6 +61,28 @@ func (r *requests) withAgency(w *client.Write) *client.Write {
 		return w
 	}
 	return other
+}
+
+// withChecks has some writes say what their author saw, or leave what it has not changed, as rules level 6 allows.
+func (r *requests) withChecks(w *client.Write) *client.Write {
+	if len(r.made) == 0 || len(r.made)%2 != 0 {
+		return w
+	}
+	earlier := r.writes[r.made[len(r.made)-1-len(r.made)/2%min(len(r.made), 12)]]
+	switch {
+	case w.Book != nil && len(w.Book.Divert) > 0:
+		w.Book.IfVersions = map[string]string{w.Book.Divert[0]: w.Book.Divert[0]}
+	case w.Book != nil && earlier.Book != nil && len(r.made)%3 == 0:
+		w.Book.Request, w.Book.Incident = cmp.Or(earlier.Book.Request, earlier.ID), cmp.Or(earlier.Book.Incident, w.Book.Incident)
+		w.Book.For, w.Book.IfUnfilled = cmp.Or(earlier.Book.For, earlier.by.Name), (&client.Unfilled{Booking: earlier.ID, Needs: earlier.Book.Needs}).Listed()
+	case w.Cancel != nil && len(r.made)%3 == 0:
+		w.Cancel.IfVersions = map[string]string{earlier.ID: earlier.ID}
+	case w.PutIncident != nil && !w.PutIncident.Remove:
+		w.Leave = []string{[...]string{"position", "priority"}[len(r.made)/2%2]}
+	case w.PutResource != nil && len(w.PutResource.Attributes) == 1:
+		w.PutResource.Attributes["vendor"], w.Leave = "", []string{"attributes"}
+	}
+	return w
 }
 
 // vary gives some searches a condition on attributes, or leaves them only their incident's place. It returns an override, if any.

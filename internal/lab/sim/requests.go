@@ -103,7 +103,7 @@ func (r *requests) invent(id string, hours int) *client.Write {
 		w = r.dispatch(w)
 	}
 	if r.agency {
-		w = r.withAgency(w)
+		w = r.withChecks(r.withAgency(w))
 	}
 	if revoke := revokeFor(id); revoke != nil {
 		w = &client.Write{ID: id, Revoke: revoke}
