@@ -218,6 +218,7 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	open, isLost := s.openWants(s.key), s.bookings[id] == nil && s.lost[id] != nil && !s.lost[id].givenUp
 	wasLost := status == "refused" && s.lost[id] != nil && (!s.lost[id].givenUp || s.lost[id].endedBy == r) && !s.lost[id].maybeGivenUp
 	shown := s.Write == nil || s.Shown != nil && len(s.Shown.Slots) > 0
+	withPlan := s.Result.Cause == "not_chosen" && cause != s.Result.Cause
 	switch {
 	case made && !numbered && s.rows[s.key] == nil && !(r.Cancel != nil && slices.ContainsFunc(s.Lines, followsAnother)):
 	case r.Release != nil && (s.tookEffect() || cause == "cancelled" || cause == "unknown_booking"):
@@ -232,7 +233,7 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	case shown && isLost && leavesNeed(cause):
 		s.unsure = s.Write == nil
 		s.ask(id, cause)
-	case len(open) > 0 && shown && (status == "refused" && cause == "unknown_booking" || status == "diverted" && cause == "cancelled"):
+	case len(open) > 0 && shown && (status == "refused" && (cause == "unknown_booking" || withPlan) || status == "diverted" && (cause == "cancelled" || withPlan)):
 		s.unsure = s.Write == nil || last(open).unsure
 		s.ask(last(open).booking, last(open).cause)
 	}

@@ -96,6 +96,8 @@ func (d *ruling) catchUp() []record.Slot {
 		return nil
 	case r.Book != nil && d.cancelledAhead():
 		start, owner = d.archived(forever), r.owner()
+	case r.Needs() != nil && d.Shown != nil && len(d.Shown.Slots) > 0 && b == nil && d.lateBooks[r.Booking()] != nil:
+		owner, ended = d.lateBooks[r.Booking()].request.owner(), true
 	case b != nil && (r.Amend != nil && ended || r.Needs() != nil && d.sets&slotsPart == 0 || r.Release != nil && !ended && d.sets == 0):
 		owner = b.now().owner
 	default:

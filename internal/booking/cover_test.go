@@ -37,3 +37,15 @@ func TestABookForARequestThatIsStillWaitingIsNotCoveredAndDoesNotPassIt(t *testi
 	a.view, helps.Number = a.Fork().Overlay(), "app.by=e41:2"
 	a.blind("app.by=h7:2", helps, "booked A, covered")
 }
+
+// An office may have moved the booking to another incident, and given its number to another.
+func TestAnAmendThatRepeatsItsIncidentIsNotCovered(t *testing.T) {
+	f := newFire(t)
+	f.do("a.by=ana:1", wants("A60-120").numbered("E-3"), "booked A60-120")
+	camp, longer := heldCamp(f), wants("A60-180").of("a.by=ana:1")
+	repeats := longer.with(func(r *Request) { r.Sets, r.Incident = IncidentPart, "Cedar" })
+	other := f.leave("ridge")
+	other.setting = camp.setting
+	equal(t, "without the incident", camp.send("a.by=ana:2", longer, "booked A60-180").Covered(), true)
+	equal(t, "with it", other.send("a.by=ana:3", repeats, "booked A60-180").Covered(), false)
+}

@@ -86,6 +86,9 @@ func (m *merge) passesLimit(slot schema.Slot, earlier, granted []schema.Slot) bo
 	r, req, d := m.reader, m.req, &m.duty
 	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 || req.stands(r, slot, m.held) {
 		return false
+	} else if req.begun && liesWithin(slot, req.Shown.Slots) {
+		m.mended = true
+		return false
 	}
 	added := m.added(slot, earlier)
 	if len(added) == 0 {
@@ -114,8 +117,12 @@ func (m *merge) passesLimit(slot schema.Slot, earlier, granted []schema.Slot) bo
 
 // stands reports whether a slot was shown to a crew that has been promised it, or has begun to work what it was shown and its booking lacks.
 func (r *Request) stands(view state.Reader, slot schema.Slot, held []schema.Slot) bool {
-	return liesWithin(slot, r.Shown.Slots) &&
-		(r.Shown.Cover.Hold != "" && coveringHold(view, r) != nil || len(without(before(r.Shown.Slots, r.moment), held)) > 0)
+	return liesWithin(slot, r.Shown.Slots) && (r.Shown.Cover.Hold != "" && coveringHold(view, r) != nil || r.hasBegun(held))
+}
+
+// hasBegun reports whether some of the time that a request was shown, and that its booking lacks, is over.
+func (r *Request) hasBegun(held []schema.Slot) bool {
+	return len(without(before(r.Shown.Slots, r.moment), held)) > 0
 }
 
 // added returns the time still to come that a slot, and those of the earlier needs, add to what the booking has of one unit.

@@ -43,6 +43,15 @@ func TestADutyLimitBindsEveryBooking(t *testing.T) {
 			f.do("a:5", wants("A1300-1400"), "booked A1300-1400")
 			f.do("a:6", wants("A700-800"), "booked A700-800")
 		},
+		"but not an amend of work that has begun under a lost book": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A10-40", "A100-160"), "booked A10-40+A100-160")
+			f.do("b:1", wants("A150-220").from(ben), "booked A150-220")
+			f.now = 50
+			camp.send("a:2", wants("A10-40", "A100-140").of("a:1"), "booked A10-40+A100-140")
+			f.now = 60
+			camp.returns("rejected held", "booked A10-40+A100-140")
+		},
 		"each of several limits": func(f *fire) {
 			f.do("limit:2", limiting("week", 250, 3000), "applied")
 			f.do("a:1", wants("A1000-1100", "A1400-1500"), "booked A1000-1100+A1400-1500")

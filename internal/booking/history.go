@@ -22,9 +22,11 @@ const workPerHistoryRead = 2000
 
 // A pastWrite is a committed write or step that has got its id.
 type pastWrite struct {
-	id  string
-	req *Request // nil if the primary lacks its body
-	res schema.Result
+	id     string
+	req    *Request // nil if the primary lacks its body
+	edit   *Request // the same, or else its standIn
+	res    schema.Result
+	timing timing
 }
 
 // left returns the row that the write has given a booking, if it has made or changed that.
@@ -48,23 +50,50 @@ func (rs *Rules) recalls(req *Request) bool {
 // history yields the writes about a booking, the newest first. It ends with nil if the write at hand may read no more of them.
 func (rs *Rules) history(r state.Reader, booking string) iter.Seq[*pastWrite] {
 	return func(yield func(*pastWrite) bool) {
-		for _, commit := range slices.Backward(r.History(booking)) {
-			writes, known := rs.log.read[commit]
+		commits := r.History(booking)
+		for i, p := range rs.log.writesAbout(booking, commits) {
+			if p != nil && p.edit == nil && p.timing.final {
+				p.edit = p.standIn(booking, rs.log.slotsAfter(booking, commits[:i]))
+			}
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// writesAbout is history for some of a booking's commits, and gives the index of each write's.
+func (l *pastLog) writesAbout(booking string, commits []uint64) iter.Seq2[int, *pastWrite] {
+	return func(yield func(int, *pastWrite) bool) {
+		for n, commit := range slices.Backward(commits) {
+			writes, known := l.read[commit]
 			if !known {
-				if len(rs.log.read) == historyReadsMax {
-					yield(nil)
+				if len(l.read) == historyReadsMax {
+					yield(n, nil)
 					return
 				}
-				writes = rs.log.readCommit(commit)
+				writes = l.readCommit(commit)
 			}
 			for i := range writes {
 				p := &writes[i]
-				if _, changed := p.left(booking); (changed || p.id == booking || p.res.Booking() == booking) && !yield(p) {
+				if _, changed := p.left(booking); (changed || p.id == booking || p.res.Booking() == booking) && !yield(n, p) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// slotsAfter returns those that some commits have left a booking.
+func (l *pastLog) slotsAfter(booking string, commits []uint64) []schema.Slot {
+	for _, p := range l.writesAbout(booking, commits) {
+		if p == nil {
+			break
+		} else if left, changed := p.left(booking); changed {
+			return left.Slots
+		}
+	}
+	return nil
 }
 
 // amendTimes has the minute in which the latest amend was made, by a hash of its booking, of those from some commit on.
@@ -110,9 +139,9 @@ func (l *pastLog) readCommit(commit uint64) (writes []pastWrite) {
 		if p.res.Decode(result) != nil || p.res.Outcome.Repeats() {
 			return
 		}
+		p.timing = timing{keepsPast: true, final: p.res.At != 0, moment: schema.Minute(p.res.At / 60), orderID: orderID(id, part)}
 		if hasBody && req != nil {
-			p.req, req.Site = req, cmp.Or(p.res.Site(), req.Site)
-			req.timing = timing{keepsPast: true, final: p.res.At != 0, moment: schema.Minute(p.res.At / 60), orderID: orderID(id, part)}
+			p.req, p.edit, req.timing, req.Site = req, req, p.timing, cmp.Or(p.res.Site(), req.Site)
 			setIf(&req.late, req.moment, req.wasRefused())
 		}
 		writes = append(writes, p)

@@ -63,7 +63,7 @@ func (rs *Rules) cutShort(w *bayou.Write, step *Request, res *schema.Result, cho
 func (e requestEdit) leavePart(cause schema.Cause) bool {
 	req, res, held := e.req, e.res, e.after.Slots
 	over := []schema.Slot{{Window: schema.Window{End: max(req.moment, e.r.Season().Before)}}}
-	needs := unmet(located(e.r, req.Needs, placeOf(e.r, e.after.Incident)), held, append(over, without(held, req.firstChoices(nil, 0))...))
+	needs := unmet(e.located(req.Needs), held, append(over, without(held, req.firstChoices(nil, 0))...))
 	if len(needs) == 0 {
 		return false
 	}

@@ -157,7 +157,7 @@ func (r *Request) situate(view state.Reader, stream uint64) {
 	}
 	r.Outdated = nil
 	for i := range r.Marks {
-		if m := &r.Marks[i]; stream != 0 && m.IsOutdated(view, stream, view.Notice(m.Booking, r.By.Name)) {
+		if m := &r.Marks[i]; r.Op == Seen && stream != 0 && m.IsOutdated(view, stream, view.Notice(m.Booking, r.By.Name)) {
 			r.Outdated = append(r.Outdated, i)
 		}
 	}

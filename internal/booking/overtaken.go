@@ -24,14 +24,11 @@ func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *schema.Row) (unt
 		}
 		left, changed := p.left(row.ID)
 		ends := changed && left.Status > schema.StatusActive && p.res.Cause != schema.CauseSuperseded
-		switch o := p.req; {
+		switch o := p.edit; {
 		case p.id == row.ID:
 		case ends && p.res.Outcome == schema.Booked: // a divert
 			until = min(until, req.ifMadeBefore(schema.EndOf(left.Slots)))
-		case o == nil:
-			if p.res.Outcome != schema.Rejected && (ends || p.res.By == req.By.Name) && p.res.At/60+1 >= uint32(req.firstMade()) {
-				return 0, 0
-			}
+		case o == nil: // it has changed nothing
 		case o.Op == Release && o.precedes(req): // it may have shortened the booking after that had ended
 		case ends, o.Op == Cancel && p.res.Outcome == schema.Applied && mayEdit(row, o):
 			end := o.changesFrom(0)
@@ -48,7 +45,7 @@ func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *schema.Row) (unt
 
 // overtakes reports whether an edit bounds an earlier one of its session. It does even if it was overtaken itself, and found nothing to change.
 func (p *pastWrite) overtakes(req *Request) bool {
-	return p.req != nil && req.precedes(p.req) && (p.res.Outcome != schema.Rejected || p.wasOvertaken() && !p.req.Rewrite)
+	return p.edit != nil && req.precedes(p.edit) && (p.res.Outcome != schema.Rejected || p.wasOvertaken() && !p.edit.Rewrite)
 }
 
 // wasOvertaken reports whether an edit has had no effect only because others came first.
@@ -133,12 +130,12 @@ func (rs *Rules) nextAmend(r state.Reader, req *Request) schema.Minute {
 	next := schema.MinuteMax
 	if req.Op == Release && rs.recalls(req) {
 		for p := range rs.history(r, req.Booking) {
-			if p == nil || !p.overtakes(req) || len(p.req.Needs) == 0 {
+			if p == nil || !p.overtakes(req) || len(p.edit.Needs) == 0 {
 				continue
-			} else if p.req.Op == Book { // which release 0.3.1 took for an amend
+			} else if p.edit.Op == Book { // which release 0.3.1 took for an amend
 				rs.merge.revised = true
 			} else {
-				next = min(next, p.req.changesFrom(0))
+				next = min(next, p.edit.changesFrom(0))
 			}
 		}
 	}
@@ -209,6 +206,23 @@ func (rs *Rules) amendEnded(r state.Reader, w *bayou.Write, req *Request, res *s
 	}
 }
 
+// amendCancelledAhead is for an amend of a book that was rejected because its cancel had come ahead, and left it no worked time.
+// The amend may have given it some. It then makes the booking, which is cancelled.
+func (rs *Rules) amendCancelledAhead(r state.Reader, w *bayou.Write, req *Request, res *schema.Result, row schema.Row) {
+	if !rs.recalls(req) || len(req.Needs) == 0 || len(before(req.Shown.Slots, req.moment+1)) == 0 {
+		return
+	}
+	for p := range rs.history(r, row.ID) {
+		if p != nil && p.id == row.ID && p.res.Cause == schema.CauseCancelled {
+			row.Status = schema.StatusCancelled
+			rs.amendEnded(r, w, req, res, &row)
+			rs.merge.mended = rs.merge.mended || res.Outcome == schema.Booked
+			setIf(&res.Cause, schema.CauseUnknownBooking, res.Outcome != schema.Booked)
+			return
+		}
+	}
+}
+
 // shortensEnded is for a cancel or a release of a booking that has ended. It takes from the row the hours that
 // were not worked after all, and reports whether there were any.
 func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *schema.Row, at schema.Minute) bool {
@@ -231,9 +245,9 @@ func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *schema.R
 		return
 	}
 	for p := range rs.history(r, row.ID) {
-		if p != nil && p.req != nil && p.res.Cause == schema.CauseIfOwn && p.res.By == req.For && p.req.believed(p.req.firstMade())+1 >= req.believed(req.firstMade()) {
+		if p != nil && p.edit != nil && p.res.Cause == schema.CauseIfOwn && p.res.By == req.For && p.edit.believed(p.edit.firstMade())+1 >= req.believed(req.firstMade()) {
 			res.Cause, res.Need = schema.CauseSuperseded, 0
-			row.Status, row.Slots = schema.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
+			row.Status, row.Slots = schema.StatusCancelled, before(row.Slots, p.edit.changesFrom(r.Season().Before))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/schema"
 )
 
@@ -177,13 +178,22 @@ func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
 			camp.returns("booked B280-400+A60-250")
 			f.do("a:4", cancelOf("a:1").with(guarded("a:3")), "rejected changed")
 		},
-		"a primary that lacks the later edit lets it stand whole": func(f *fire) {
+		"a primary that lacks a later rewrite lets it stand whole": func(f *fire) {
 			camp := extended(f, extension)
 			f.do("a:3", wants("B60-70").of("a:1").with(rewriting), "booked B60-70")
-			for _, e := range f.log {
-				e.Body = ""
-			}
+			f.dropsBodies()
 			camp.returns("rejected superseded")
+		},
+		"a cancel overtakes a book, and the amend that has brought its start forward": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B400-500").with(func(r *Request) { r.Note = "foam" }), "booked B400-500")
+			camp.send("a:3", wants("B450-500").of("a:2"), "booked B450-500")
+			camp.send("a:4", wants("B100-500").of("a:2"), "booked B100-500")
+			f.now = 280
+			f.do("a:5", cancelOf("a:2"), "applied")
+			camp.returns("rejected cancelled", "rejected unknown_booking", "booked B100-280")
+			b, _ := f.Booking("a:2")
+			equal(f.T, "the booking", fmt.Sprint(b.Cancelled, " ", decoded(f, f.log[bayou.CSN(f.commits-2)].result).Note()), "true foam")
 		},
 	})
 }

@@ -26,6 +26,7 @@ type timing struct {
 	late       schema.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
 	lateLabels schema.Minute // likewise for a new owner, crew or incident
 	spared     []schema.Slot // time that it must leave its booking; see givenSince
+	begun      bool          // hasBegun, for an amend whose answer has been cut to its moment
 	forgone    []schema.Slot // time that it may not regain; see Rules.forgone
 
 	orderID string // the id by which it is ordered among its author's edits

@@ -26,7 +26,7 @@ func (m *merge) refill(r state.Reader, req *Request, res *schema.Result) {
 	open.Shown.Slots = req.shownFrom(shown, cut)
 	setIf(&open.Shown.Cause, schema.CauseNone, open.Shown.Cause == schema.CausePast)
 	if m.kept = nil; len(r.Limits()) > 0 {
-		m.kept = req.retains(held, r.Season().Before)
+		m.kept, open.begun = req.retains(held, r.Season().Before), req.hasBegun(row.Slots)
 	}
 	m.fillNeeds(r, open, res, held, cut)
 	for i := 0; i <= int(res.Need) && len(open.Needs) > 0; i++ {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"emberline/internal/fold"
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 )
@@ -151,10 +152,10 @@ func placeOf(view state.Reader, incident string) *geo.Point {
 	return nil
 }
 
-// located returns needs with the places at which their request is to be filled. A place that the crew has named comes first,
-// and then that of the incident, which may be nil.
-func located(view state.Reader, needs []Need, incident *geo.Point) []Need {
-	needs = slices.Clone(needs)
+// located returns needs as their request keeps them. Each has the place at which it is to be filled: one that the crew has named,
+// or else that of the incident. One that names a unit has no fallback but its demand.
+func (e *requestEdit) located(needs []Need) []Need {
+	needs, incident := slices.Clone(needs), placeOf(e.r, e.after.Incident)
 	for i := range needs {
 		n := &needs[i]
 		if j := slices.IndexFunc(n.Else, func(f Fallback) bool { return f.Near != nil }); j >= 0 {
@@ -162,8 +163,34 @@ func located(view state.Reader, needs []Need, incident *geo.Point) []Need {
 		} else if incident != nil {
 			n.Place = *incident
 		} else {
-			n.Place, _ = n.askedAt(view)
+			n.Place, _ = n.askedAt(e.r)
+		}
+		if n.Resource != "" {
+			n.Else = n.demand(e.r)
+			e.rs.merge.mended = e.rs.merge.mended || n.Else != nil
 		}
 	}
 	return needs
+}
+
+// demand returns the last search for a unit of the wanted one's kind, if that asks for more than the wanted one's tags. It is the
+// least that the crew would take in its place.
+func (n *Need) demand(view state.Reader) []Fallback {
+	for _, f := range slices.Backward(n.Else) {
+		if !f.Searches() {
+			continue
+		}
+		unit, _, _ := view.Resource(n.Resource)
+		lacks := func(tag string) bool {
+			return !slices.ContainsFunc(unit.Tags, func(t string) bool { return fold.Same(t, tag) })
+		}
+		if !fold.Same(f.Kind, unit.Kind) {
+			continue
+		} else if f.Where == "" && !slices.ContainsFunc(f.Tags, lacks) {
+			break
+		}
+		f.Shift, f.Until = 0, 0
+		return []Fallback{f}
+	}
+	return nil
 }

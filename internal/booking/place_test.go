@@ -7,6 +7,7 @@ import (
 	"emberline/internal/schema/geo"
 	"emberline/internal/state"
 	"emberline/internal/state/paging"
+	"emberline/internal/state/register"
 )
 
 var (
@@ -123,4 +124,51 @@ func TestPlacesSurviveARowAnywhereOnEarth(t *testing.T) {
 	junk.Attributes = string(schema.AppendAttribute(nil, tagPlaces, "\xff\xff\xff\xff\x7f"))
 	must(t, junk.Decode(junk.Encode()))
 	equal(t, "a place beyond the pole", junk.Places(), []Place{{Resource: "A"}})
+}
+
+// neededBy returns the needs of each unfilled request, by its booking.
+func (f *fire) neededBy() map[string][]Need {
+	needs := map[string][]Need{}
+	listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9)
+	for _, u := range listed {
+		needs[u.Booking] = NeedsOf(&u.Shortage)
+	}
+	return needs
+}
+
+func TestEachBookingThatOneBookDivertsKeepsItsOwnPlace(t *testing.T) {
+	pine := geo.PointAt(47, -121)
+	places := map[string]geo.Point{"Cedar": atOtherFire, "Pine": pine, "unknown": atCamp}
+	for first := range places {
+		for second := range places {
+			f := twoFires(t)
+			for _, name := range []string{"Cedar", "Pine"} {
+				f.do(name, Request{Op: PutIncident, By: dispatcher, Registration: &register.Incident{Name: name, At: places[name]}}, "applied")
+			}
+			f.do("a:1", wants("A60-120").in(first), "booked A60-120")
+			f.do("a:2", wants("A200-300").in(second), "booked A200-300")
+			f.do("hq:1", takingFrom("a:1", "A60-300").with(func(r *Request) { r.Divert = append(r.Divert, "a:2") }), "booked A60-300")
+			needs := f.neededBy()
+			equal(t, "the places for "+first+" and "+second, []geo.Point{needs["a:1"][0].Place, needs["a:2"][0].Place}, []geo.Point{places[first], places[second]})
+		}
+	}
+}
+
+func TestARequestKeepsWhatItsCrewDemandsOfAnotherUnit(t *testing.T) {
+	large := Fallback{Kind: "tender", WithinM: 1000, Where: "attrs.gallons >= 3000"}
+	foam, engine := Fallback{Kind: "Tender", WithinM: 1000, Tags: []string{"foam"}}, Fallback{Kind: "engine", WithinM: 1000, Where: "true"}
+	for name, c := range map[string]struct{ given, kept []Fallback }{
+		"a condition":             {[]Fallback{{Resource: "A", Shift: 1}, large}, []Fallback{large}},
+		"a tag that it lacks":     {[]Fallback{foam, engine}, []Fallback{foam}},
+		"not one that it relaxes": {[]Fallback{large, {Kind: "tender", WithinM: 1000}}, nil},
+	} {
+		f := twoFires(t)
+		f.do("b:1", wants("A60-300", "B60-300").from(ben), "booked A60-300+B60-300")
+		f.do("a:1", wants("B100-120", "A60-120", "B200-300").with(func(r *Request) { r.Needs[1].Else = c.given }), "rejected held")
+		f.do("a:2", releaseOf("a:1", 110), "rejected unknown_booking")
+		equal(t, name, f.neededBy()["a:1"], []Need{
+			{Resource: "B", Window: schema.Window{Start: 100, End: 110}, Place: atCamp},
+			{Resource: "A", Window: schema.Window{Start: 60, End: 110}, Place: atCamp, Else: c.kept},
+		})
+	}
 }

@@ -389,3 +389,14 @@ func TestTheDoubleOfTheLongestNumberCanBeRebooked(t *testing.T) {
 	newFire(t).do("a:1", wants("A60-120").numbered(schema.Doubled(longest, 12)), "booked A60-120")
 	equal(t, "a longer number is valid", new(wants("A60-120").numbered(longest+"E")).Validate() == nil, false)
 }
+
+func TestAnAmendInARejectedPlanReplacesTheNeedOfAnotherSuchPlan(t *testing.T) {
+	f := newFire(t)
+	camp, first := f.leave("camp"), planning("s:", anyway(wants("A60-120")))
+	second := planning("t:", anyway(wants("C60-120"), wants("A200-300").of(first.Steps[0].ID)))
+	f.do("b:1", wants("A60-120", "C60-120").from(ben), "booked A60-120+C60-120")
+	camp.send("p:1", first, "0: [A60-120]")
+	camp.send("p:2", second, "0: [C60-120] [A200-300]")
+	camp.returns("rejected held", "rejected held")
+	f.unfilled(second.Steps[0].ID+" ana C60-120 held", first.Steps[0].ID+" ana A200-300 held")
+}

@@ -26,7 +26,10 @@ func (toldOp) check(r *Request) *FieldError {
 
 // decide gives each owner one more answer, which replaces none. So the change stays on the crew's own list. And if the booking
 // later comes to differ from what was told, that is a change, even if the booking is then as the crew had first been shown.
-func (toldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
+func (toldOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *schema.Result) (work int) {
+	if len(req.Outdated) > 0 { // as a replica of release 0.4.0 has marked them. What was said by radio was said, whatever has been edited since
+		req.Outdated, rs.merge.mended = nil, true
+	}
 	res.Outcome = schema.Applied
 	recordMarks(r, w, req, res, false, func(m *changes.AckToken) string { return r.Addressee(m.Booking, m.Owner) })
 	return workPerMark * len(req.Marks)

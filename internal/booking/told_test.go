@@ -53,6 +53,16 @@ func TestATold(t *testing.T) {
 			equal(f.T, "who and when", fmt.Sprint(told.By, told.At), "dispatch61")
 			notSeen(f.T, f.baseAt(1))
 		},
+		"counts for an edit that its dispatcher has made": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("hq:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+			told := radioing(f.Tables)
+			told.Marks[0].ReadAt = uint64(f.office.stream)
+			f.do("hq:2", told, "applied")
+			f.do("hq:3", wants("A60-120").of("a:1").from(dispatcher), "booked A60-120")
+			notSeen(f.T, f.Tables, "a:1")
+			f.tells(ana, "a:1 amended B60-120>A60-120 edited")
+		},
 		"hides no later change": func(f *fire) {
 			moved(f)
 			f.do("hq:1", radioing(f.Tables), "applied")

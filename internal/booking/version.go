@@ -52,7 +52,7 @@ func (rs *Rules) isUndisturbed(r state.Reader, req *Request, overtaken bool) boo
 		case p.id == named, changed && !own:
 			return false
 		case !changed, schema.CountedBefore(p.id, named), place(r, p.id) == place(r, named):
-		case !overtaken || left.Status == schema.StatusActive && (p.req == nil || !req.precedes(p.req)):
+		case !overtaken || left.Status == schema.StatusActive && (p.edit == nil || !req.precedes(p.edit)):
 			return false
 		}
 	}

@@ -109,7 +109,7 @@ func (m *Model) withinLimits(s slot, taken []slot) bool {
 
 // isExempt reports whether no limit binds a slot of the write at hand.
 func (a *asker) isExempt(s slot) bool {
-	return a.unbound || within([]slot{s}, a.shown) && (a.covered || without(before(a.shown, a.now), a.held) != nil)
+	return a.unbound || within([]slot{s}, a.shown) && (a.covered || a.begun || without(before(a.shown, a.now), a.held) != nil)
 }
 
 // slotWithinLimits is for one slot of a write that is granted some in the end.

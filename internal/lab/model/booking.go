@@ -117,6 +117,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 func (b *record) conclude(e *client.Entry, v verdict) {
 	op := e.Write.Book
 	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, cmp.Or(op.Note, b.meant.note)}, b.meant.request
+	b.cameLate = slices.Contains(v.causes, cancelledCause)
 	switch {
 	case v.outcome == client.Booked && slices.Contains(v.causes, client.Superseded):
 		b.status, b.version = cancelled, b.id
@@ -171,6 +172,14 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	sets &^= slotsPart.when(released)
 	ended, mayEdit := b.status == cancelled || b.status == diverted, by.Rights != crewRights || b.owner == by.Name
 	had, moved := b.booking, false
+	if b.status == refused && b.cameLate && mayEdit && op.Needs != nil && before(m.shownTo(e), minuteOf(e.CommittedAt)+1) != nil {
+		if moved, sets = m.catchUp(e, b, b.owner, op.IfVersion, false); !moved {
+			return rejected(unknownBooking)
+		}
+		m.touch(b, e.Write.ID, cancelled)
+		b.relabel(op, sets)
+		return caughtUp(client.Booked, b)
+	}
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
@@ -215,7 +224,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	case sets&slotsPart != 0:
 		m.ask(e)
 		held := m.release(b)
-		granted := choose(m.amendWays(e, m.withRegained(e, b, held)))
+		regained := m.withRegained(e, b, held)
+		m.asker.begun = without(before(m.asker.shown, m.asker.now), held) != nil
+		granted := choose(m.amendWays(e, regained))
 		if granted == nil {
 			m.claim(b, held)
 			return m.unfilled()
@@ -366,7 +377,7 @@ func (m *Model) endAgain(e *client.Entry, b *record) verdict {
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
 		taken := without(b.slots, m.left(e, b.slots))
-		for _, d := range b.history {
+		for _, d := range m.recalled(b) {
 			if op := d.Write.Amend; e.Write.Release != nil && op != nil && op.Needs != nil && m.bounds(d, e) {
 				taken = before(taken, m.ownMoment(d.Entry))
 			}

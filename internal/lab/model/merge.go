@@ -29,6 +29,7 @@ type asker struct {
 	// These are for duty limits.
 	now              minute
 	unbound, covered bool
+	begun            bool                        // it is an amend that was shown time which is over, and which its booking lacks
 	kept             []slot                      // by its booking, whatever its needs get
 	leaves           func(granted []slot) []slot // to the bookings that it may divert, if there are any
 

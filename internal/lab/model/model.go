@@ -87,6 +87,7 @@ type record struct {
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
+	cameLate    bool     // that write is a book which such a cancel has rejected
 
 	meant       booking       // the number and the labels of the request that its book is for
 	diverts     []string      // the names that count among those of its book

@@ -17,6 +17,7 @@ type deed struct {
 	changed bool
 	status  status
 	left    []slot
+	standIn *client.Entry // what its result shows of it, if anything
 }
 
 // noteDeed adds the first write under an id to the history of each booking that it is about, other than its own.
@@ -28,9 +29,67 @@ func (m *Model) noteDeed(e *client.Entry, v verdict) {
 	for _, id := range ids {
 		if b := m.records[id]; b != nil && id != e.Write.ID && (e.Write.Book == nil || b.version == e.Write.ID) {
 			d := &deed{Entry: new(*e), verdict: v, commit: m.commit, changed: b.version == e.Write.ID, status: b.status, left: b.slots}
+			if m.Lacked != nil && e.Write.Book == nil {
+				d.standIn = m.standInFor(d, b)
+			}
 			b.history = append(b.history, d)
 		}
 	}
+}
+
+// standInFor returns the edit that a primary without a deed's request takes it for. That is nil unless it has changed its booking or come ahead of it.
+func (m *Model) standInFor(d *deed, b *record) *client.Entry {
+	e := &client.Entry{Write: &client.Write{ID: d.Write.ID}, By: d.By, CommittedAt: d.CommittedAt, MadeAt: d.CommittedAt}
+	if !d.changed && (d.Write.Cancel == nil || d.outcome != client.Applied || b.write != nil) {
+		return nil
+	}
+	had := b.booked
+	for _, earlier := range b.history {
+		if earlier.changed {
+			had = earlier.left
+		}
+	}
+	var set parts
+	for _, s := range slices.Concat(without(had, d.left), without(d.left, had)) {
+		e.MadeAt, set = min(minuteOf(e.MadeAt), s.start).time(), slotsPart
+	}
+	if edits := m.edits[subject{d.author(), ofBooking, b.id}]; d.changed && d.status == active {
+		e.Lines, set = d.Lines, set|edits[len(edits)-1].set
+	}
+	switch {
+	case d.Write.Amend != nil:
+		op := &client.Amend{Booking: b.id}
+		for part, label := range map[parts]**string{crewPart: &op.Crew, incidentPart: &op.Incident, notePart: &op.Note} {
+			if set&part != 0 {
+				*label = new(string)
+			}
+		}
+		if e.Write.Amend = op; set&ownerPart != 0 {
+			op.For = b.owner
+		}
+		if set&slotsPart != 0 {
+			op.Needs = []client.Need{{}}
+		}
+	case d.Write.Release != nil && d.left != nil:
+		e.Write.Release = &client.Release{Booking: b.id, At: max(minuteOf(e.MadeAt), endOf(d.left)).time()}
+	default:
+		e.Write.Cancel = &client.Cancel{Booking: b.id}
+	}
+	return e
+}
+
+// recalled returns a booking's history as the primary knows it.
+func (m *Model) recalled(b *record) (history []*deed) {
+	for _, d := range b.history {
+		if m.lacked(d) && d.Write.Book == nil {
+			if d = new(*d); d.standIn == nil {
+				continue
+			}
+			d.Entry = d.standIn
+		}
+		history = append(history, d)
+	}
+	return history
 }
 
 func (d *deed) author() string { return authorOf(d.Entry).Name }
@@ -45,7 +104,7 @@ func (d *deed) cameTooLate() bool {
 
 // bounds reports whether a deed is a later edit of a write's session that counts.
 func (m *Model) bounds(d *deed, e *client.Entry) bool {
-	return !m.lacked(d) && m.madeBefore(e, d.Entry) && (d.outcome != client.Rejected || d.cameTooLate() && !rewrites(d.Write))
+	return m.madeBefore(e, d.Entry) && (d.outcome != client.Rejected || d.cameTooLate() && !rewrites(d.Write))
 }
 
 func (m *Model) lacked(d *deed) bool { return m.Lacked != nil && m.Lacked(d.commit) }
@@ -72,7 +131,7 @@ func (m *Model) spanEnd(e *client.Entry, b *record, owner string) (end minute, s
 		}
 		ends = append(ends, t)
 	}
-	for _, d := range b.history {
+	for _, d := range m.recalled(b) {
 		w, ended := d.Write, d.changed && d.status != active && !d.hasCause(client.Superseded)
 		heard := m.ownMoment(d.Entry)
 		if d.author() != owner && d.Site != e.Site && !corrects(w) {
@@ -81,10 +140,6 @@ func (m *Model) spanEnd(e *client.Entry, b *record, owner string) (end minute, s
 		switch {
 		case w.Book != nil:
 			endedAt(endOf(d.left))
-		case m.lacked(d):
-			if d.outcome != client.Rejected && (ended || d.author() == authorOf(e).Name) && minuteOf(d.CommittedAt)+1 >= madeAt(e) {
-				return 0, 0
-			}
 		case w.Release != nil && m.madeBefore(d.Entry, e):
 		case ended:
 			endedAt(max(heard, endOf(d.left)))
@@ -182,7 +237,7 @@ func (m *Model) stepIndex(d *deed) int {
 
 // isFollowedByAmend reports whether a later amend with needs bounds a release, though it may have changed nothing.
 func (m *Model) isFollowedByAmend(e *client.Entry, b *record) bool {
-	return slices.ContainsFunc(b.history, func(d *deed) bool { return amendsSlots(d.Write) && m.bounds(d, e) })
+	return slices.ContainsFunc(m.recalled(b), func(d *deed) bool { return amendsSlots(d.Write) && m.bounds(d, e) })
 }
 
 // spliced returns what a booking holds once it has, within a span, what is free of the slots that a write was shown.
@@ -228,8 +283,8 @@ func (m *Model) spliced(e *client.Entry, held, shown []slot, span window) []slot
 // cancelOfNewOwner returns the moment of a cancel that has come ahead of the book, by the crew that an amend hands the booking to.
 func (m *Model) cancelOfNewOwner(e *client.Entry, b *record) (end minute, found bool) {
 	end = math.MaxInt64
-	for _, d := range b.history {
-		if d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && !m.lacked(d) && d.author() == e.Write.Amend.For &&
+	for _, d := range m.recalled(b) {
+		if d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && d.author() == e.Write.Amend.For &&
 			authorOf(d.Entry).Rights == crewRights && believed(d.Entry, madeAt(d.Entry))+1 >= believed(e, madeAt(e)) {
 			end, found = min(end, max(m.ownMoment(d.Entry), m.open)), true
 		}
@@ -297,7 +352,7 @@ func (m *Model) undisturbed(e *client.Entry, b *record, named string, overtaken 
 		if d.commit < b.commit && b.booked != nil && (b.author != authorOf(e).Name || !CountedBefore(b.id, named)) {
 			break // the book has come since
 		} else if id != named {
-			later := overtaken && (d.status != active || !m.lacked(d) && m.madeBefore(e, d.Entry))
+			later := overtaken && (d.status != active || m.madeBefore(e, d.Entry))
 			if d.changed && !(own && (later || CountedBefore(id, named) || d.commit == m.record(named).commit)) {
 				return false
 			}

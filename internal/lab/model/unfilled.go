@@ -99,10 +99,10 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
 		if wants || cause == cancelledCause || b.status == cancelled {
 			m.cutWant(e, b, key, 0)
-			for _, d := range b.history {
+			for _, d := range m.recalled(b) {
 				listed := m.record(m.wants[key].Booking)
 				earlier := listed.status == refused && listed.author == b.owner && CountedBefore(listed.id, m.orderID(d.Entry))
-				if d.Write.Cancel != nil && d.outcome == client.Applied && !m.lacked(d) && d.author() == b.owner && (earlier || !m.wants[key].reaches(m.open)) {
+				if d.Write.Cancel != nil && d.outcome == client.Applied && d.author() == b.owner && (earlier || !m.wants[key].reaches(m.open)) {
 					m.cutWant(d.Entry, b, key, 0)
 				}
 			}
@@ -144,6 +144,7 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 	old, stored = m.wants[key]
 	made := was.status == active || was.status == cancelled
 	shown := e.Shown != nil && len(e.Shown.Slots) > 0
+	withPlan := e.Result.Cause == client.NotChosen && cause != e.Result.Cause
 	switch open := old.reaches(m.open); {
 	case made && was.request == "" && !stored && !(w.Cancel != nil && followingLines(e) != nil):
 	case w.Release != nil && (outcome == client.Applied || cause == cancelledCause || cause == unknownBooking):
@@ -154,7 +155,8 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 	case shown && b.status == lost && leavesWant(cause):
 		m.askFor(e, b, key, listedAs(b, cause), w.Amend.Needs)
 	case open && outcome == client.Booked && b.status == active && cause != client.Superseded,
-		open && shown && (b.status == lost || b.status == refused) && cause == unknownBooking, open && shown && b.status == diverted && cause == cancelledCause:
+		open && shown && (b.status == lost || b.status == refused) && (cause == unknownBooking || withPlan),
+		open && shown && b.status == diverted && (cause == cancelledCause || withPlan):
 		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
 	}
 }
@@ -230,12 +232,32 @@ func (m *Model) firstChoices(e *client.Entry, needs []client.Need) []client.Need
 		}
 		if firsts[i].Resource, firsts[i].Else = m.fleet.spelling(n.Resource), placed(near); n.Resource == "" {
 			firsts[i].Else = n.Else[:1]
+		} else {
+			firsts[i].Else = append(firsts[i].Else, m.demandOf(n)...)
 		}
 	}
 	return firsts
 }
 
-// placed returns the fallbacks in which a want's need for a named unit keeps its place.
+// demandOf returns the search that a want keeps beside a named unit, if any.
+func (m *Model) demandOf(n client.Need) (demand []client.Fallback) {
+	unit, known := m.fleet.get(n.Resource)
+	for _, f := range n.Else {
+		if f.Kind == "" || !known || m.fleet.fold(f.Kind) != m.fleet.fold(unit.Kind) {
+			continue
+		}
+		more := f.Where != ""
+		for _, tag := range f.Tags {
+			more = more || !slices.ContainsFunc(unit.Tags, func(t string) bool { return m.fleet.fold(t) == m.fleet.fold(tag) })
+		}
+		if demand = nil; more {
+			demand = []client.Fallback{{Kind: f.Kind, WithinKM: f.WithinKM, Near: f.Near, Tags: f.Tags, Where: f.Where}}
+		}
+	}
+	return demand
+}
+
+// placed returns the fallbacks in which a want's need for a named unit keeps its place. Its demand may follow.
 func placed(near *client.Point) []client.Fallback { return []client.Fallback{{Near: near}} }
 
 // asListed takes those places out of the needs.
@@ -247,7 +269,7 @@ func (w *want) asListed() client.Unfilled {
 			u.Places = append(u.Places, client.Place{Resource: n.Resource, Point: *near})
 		}
 		if seen[n.Resource] = true; n.Resource != "" {
-			u.Needs[i].Else = nil
+			u.Needs[i].Else = append([]client.Fallback(nil), n.Else[1:]...)
 		}
 	}
 	return u

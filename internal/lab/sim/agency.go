@@ -112,7 +112,7 @@ func (r *requests) track(id string) sent {
 }
 
 // radio has a dispatcher who has just read an owner's list tell the owner of some changes. The model holds the
-// list to those marks as to any other answer.
+// list to those marks as to any other answer. Every second one is a dispatcher who also edits bookings.
 func (o *owner) radio() {
 	w := o.world
 	c := pick(w.chance, w.clients...)
@@ -121,7 +121,7 @@ func (o *owner) radio() {
 	}
 	o.radioed++
 	told := o.unseen[:1+w.IntN(min(len(o.unseen), 4))]
-	write, by := &client.Write{ID: fmt.Sprintf("radio-%s:%d", o.name, o.radioed), Told: new(client.Told)}, client.Author{Name: "radio", Rights: "dispatcher", Issued: epoch}
+	write, by := &client.Write{ID: fmt.Sprintf("radio-%s:%d", o.name, o.radioed), Told: new(client.Told)}, client.Author{Name: [...]string{"radio", "desk"}[o.radioed%2], Rights: "dispatcher", Issued: epoch}
 	for _, change := range told {
 		write.Told.Marks = append(write.Told.Marks, change.Mark)
 	}

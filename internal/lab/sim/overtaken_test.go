@@ -160,7 +160,12 @@ func (d *workday) commit(w *bayou.Write) error {
 
 func (d *workday) run() error {
 	authors := []schema.Author{{Name: "hq", Rights: schema.Dispatcher}, {Name: "e41", Rights: schema.Crew}, {Name: "e41", Rights: schema.Crew}}
-	d.rules.Recall(func(c bayou.CSN) (id, body, result string) { return d.log[c-1].id, d.log[c-1].Body, d.log[c-1].result })
+	d.rules.Recall(func(c bayou.CSN) (id, body, result string) {
+		if e := d.log[c-1]; d.model.Lacked == nil || !d.model.Lacked(uint64(c)) {
+			body = e.Body
+		}
+		return d.log[c-1].id, body, d.log[c-1].result
+	})
 	err := d.connect(0)
 	for n := range 5 {
 		d.accept(0, d.id(authors[0]), booking.Request{Op: booking.Put, By: authors[0], Resource: schema.Resource{ID: fmt.Sprint("T-", n), Kind: "tender", InService: true}})
@@ -220,5 +225,16 @@ func TestTheModelAgreesOnEditsThatOvertakeEachOther(t *testing.T) {
 	}
 	if caughtUp < count/5 {
 		t.Errorf("only %d writes counted until a later one", caughtUp)
+	}
+}
+
+func TestTheModelAgreesOnEditsWhoseRequestsThePrimaryLacks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(long.Count(100, 1000, 5000)) {
+		d := &workday{Rand: rand.New(rand.NewPCG(seed, 1)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, epoch: seed % 2}
+		d.model.Lacked = func(c uint64) bool { return c%(1+seed%3) == 0 && c <= uint64(len(d.log)) }
+		if err := d.run(); err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
+		}
 	}
 }
