@@ -1,6 +1,9 @@
 package exchange
 
 import (
+	"encoding/csv"
+	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -27,5 +30,29 @@ cedar,,,,,,,,,,total,2.00,3.00
 `
 	if err != nil || got.String() != want {
 		t.Errorf("the file has\n%s(%v), want\n%s", &got, err, want)
+	}
+}
+
+func TestRowsOfHoursAddUpToTheirTotal(t *testing.T) {
+	var sheet []timesheet.Line
+	for i := range 3000 {
+		start := time.Date(2027, 8, 3, i, 0, 0, 0, time.UTC)
+		sheet = append(sheet, timesheet.Line{Booking: "b", Resource: "H-1", Paid: true, Start: start, End: start.Add(20 * time.Minute)})
+	}
+	var file strings.Builder
+	if err := WriteHours(&file, sheet); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := csv.NewReader(strings.NewReader(file.String())).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	added := 0.0
+	for _, row := range rows[1 : len(rows)-1] {
+		hours, _ := strconv.ParseFloat(row[8], 64)
+		added += hours
+	}
+	if total := rows[len(rows)-1][11]; total != "1000.00" || math.Abs(added-1000) > .005 {
+		t.Errorf("the rows add up to %f, and the total is %s; want 1000 for both", added, total)
 	}
 }
