@@ -1,10 +1,15 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
+
 	"emberline/client"
+	"emberline/internal/trust"
 )
 
 func TestTheHoursNameEachSiteWhoseWritesTheyMayLack(t *testing.T) {
@@ -15,6 +20,7 @@ func TestTheHoursNameEachSiteWhoseWritesTheyMayLack(t *testing.T) {
 			{Site: "ridge", Heard: true, SilentS: 3600}, inTouch, {Site: "pass"}, {Site: "mesa", Heard: true, Backlog: 7},
 		}},
 		"from any site (this server has been out of touch for 1m30s).": {OutOfTouchS: 90},
+		"from this server (2 waiting).":                                {Tentative: 2},
 	} {
 		var said strings.Builder
 		if warnOfWaitingWrites(&said, status, nil); !strings.Contains(said.String(), want) || want == "" && said.Len() > 0 {
@@ -40,5 +46,21 @@ func TestALaptopInReachDoesNotSpeakForItsCampInTheHours(t *testing.T) {
 		if warnOfWaitingWrites(&said, status, append(others, server)); !strings.Contains(said.String(), want) || want == "" && said.Len() > 0 {
 			t.Errorf("the warning is %q, want %q", &said, want)
 		}
+	}
+}
+
+func TestTheHoursGoByTheStatusOfTheReplicaThatHasTheLog(t *testing.T) {
+	var c exportCmd
+	for _, s := range []client.Status{{Replica: "camp", Role: "camp", Truncated: 9}, {Replica: "short", Role: trust.Voter, Truncated: 4}, {Replica: "office", Role: trust.Voter}} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(client.ReleaseHeader, "0.4.1")
+			_ = json.MarshalWrite(w, s)
+		}))
+		defer replica.Close()
+		c.URL = append(c.URL, replica.URL)
+	}
+	_, s, err := c.keeperOfLog(t.Context(), &desk{Client: client.New(client.Config{URLs: c.URL})})
+	if err != nil || s.Replica != "office" {
+		t.Errorf("the status is that of %q (%v), want the office's", s.Replica, err)
 	}
 }

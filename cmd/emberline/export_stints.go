@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/exchange"
@@ -15,21 +16,25 @@ import (
 
 // histories are those of the bookings that may have time under other labels than they have now. Only a voter keeps them.
 type histories struct {
-	kept    bool                        // by this replica
-	sheets  map[string]*timesheet.Sheet // by booking
-	missing bool                        // one was needed, and this replica keeps none
+	kept    bool                          // by this replica
+	commit  uint64                        // that it had when the export began
+	periods map[string][]timesheet.Period // by booking
+	missing bool                          // one was needed, and this replica keeps none
 }
 
 func historiesAt(s client.Status) histories {
-	return histories{kept: s.Role == trust.Voter, sheets: map[string]*timesheet.Sheet{}}
+	return histories{kept: s.Role == trust.Voter, commit: s.Commit, periods: map[string][]timesheet.Period{}}
 }
 
 // read adds the histories that some bookings need.
 func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking) error {
 	var ids []string
+	tentative := map[string]bool{}
 	for _, b := range bookings {
-		if d.mayBeDivided(b) && h.sheets[b.ID] == nil {
-			ids = append(ids, b.ID)
+		if _, known := h.periods[b.ID]; d.mayBeDivided(b) && !known {
+			if ids = append(ids, b.ID); b.State == client.Tentative {
+				tentative[b.ID] = true
+			}
 		}
 	}
 	if len(ids) == 0 || !h.kept {
@@ -38,9 +43,38 @@ func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking
 	}
 	sheets, err := readEach(ctx, "Reading histories", ids, d.sheetOf)
 	for i, id := range ids {
-		h.sheets[id], h.missing = sheets[i], h.missing || sheets[i] == nil
+		if h.missing = h.missing || sheets[i] == nil; sheets[i] != nil {
+			h.periods[id] = sheets[i].Periods(id)
+		}
 	}
-	return err
+	if err != nil || len(tentative) == 0 {
+		return err
+	}
+	return h.addWaiting(ctx, d, tentative)
+}
+
+// addWaiting divides some bookings where a write that has yet to commit has changed their labels.
+func (h *histories) addWaiting(ctx context.Context, d *desk, bookings map[string]bool) error {
+	for change, err := range d.HistorySince(ctx, time.Time{}, client.HistoryFilter{}, client.AfterCommit(h.commit)) {
+		if err != nil {
+			return err
+		} else if change.State != client.Tentative || !bookings[change.Booking] {
+			continue
+		}
+		periods, next := h.periods[change.Booking], timesheet.Period{Owner: change.Owner, Crew: change.Crew, Incident: change.Incident}
+		if len(periods) > 0 {
+			last := periods[len(periods)-1]
+			if next.From = last.From; next == last {
+				continue
+			} else if change.Rewrite {
+				periods, next.From = nil, time.Time{}
+			} else if made := change.At.Truncate(time.Minute); made.After(last.From) {
+				next.From = made
+			}
+		}
+		h.periods[change.Booking] = append(periods, next)
+	}
+	return nil
 }
 
 // mayBeDivided reports whether a booking has begun, and has been edited. A write that stands in for one has no version.
@@ -65,10 +99,7 @@ func (d *desk) sheetOf(ctx context.Context, id string) (*timesheet.Sheet, error)
 }
 
 func (h *histories) stints(b client.Booking) []exchange.Stint {
-	if sheet := h.sheets[b.ID]; sheet != nil {
-		return exchange.Stints(b, sheet.Periods(b.ID))
-	}
-	return exchange.Whole(b)
+	return exchange.Stints(b, h.periods[b.ID])
 }
 
 func (h *histories) warnOfMissing() {

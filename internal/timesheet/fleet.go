@@ -9,9 +9,6 @@ import (
 	"emberline/internal/schema"
 )
 
-// outOfService is the mark of paid time in which the unit was out of service.
-const outOfService = "out_of_service"
-
 // A fleet is what the log says of the units: how they are spelt, and when they were out of service.
 type fleet struct {
 	byID, byKey map[string]*unit
@@ -27,9 +24,9 @@ type unit struct {
 
 // A put is the place of a put_resource in the order of its author's edits.
 type put struct {
-	id, by string
-	lines  []client.Line
-	made   minute
+	id, by          string
+	lines           []client.Line
+	made, committed minute
 }
 
 // precedes follows "The order of edits" in spec/sessions.md.
@@ -45,6 +42,7 @@ func (p put) precedes(q put) bool {
 }
 
 // take has a put say whether the unit is in service, from its making until that of any later put of its author which has overtaken it.
+// An outage that has begun since it was made lasts until its commit.
 func (u *unit) take(p put, inService, superseded bool) {
 	until := never
 	for _, q := range u.puts {
@@ -55,7 +53,15 @@ func (u *unit) take(p put, inService, superseded bool) {
 	if superseded && until == never {
 		return // the log lacks the request that has overtaken it
 	}
-	u.out, u.puts = without(u.out, p.made, until), append(u.puts, p)
+	var out []slot
+	for _, s := range u.out {
+		from := p.made
+		if s.start > p.made {
+			from = p.committed
+		}
+		out = append(out, without([]slot{s}, from, until)...)
+	}
+	u.out, u.puts = out, append(u.puts, p)
 	if !inService && p.made != dawn {
 		u.out = append(u.out, slot{u.id, p.made, until})
 	}
@@ -70,9 +76,6 @@ func (f *fleet) follow(e *client.Entry) {
 	if e.Write == nil || e.Result.Outcome != client.Applied && !superseded {
 		return
 	}
-	if f.byID == nil {
-		*f = fleet{map[string]*unit{}, map[string]*unit{}, map[string]*slot{}}
-	}
 	switch w, made := e.Write, minuteOf(madeAt(e)); {
 	case w.PutResource != nil:
 		// Releases before 0.3.0, whose commits have no time, took another spelling for another unit.
@@ -82,7 +85,7 @@ func (f *fleet) follow(e *client.Entry) {
 		} else if slices.Contains(w.Leave, "in_service") {
 			return
 		}
-		u.take(put{w.ID, cmp.Or(e.By, new(client.Author)).Name, e.Lines, made}, w.PutResource.InService, superseded)
+		u.take(put{w.ID, cmp.Or(e.By, new(client.Author)).Name, e.Lines, made, minuteOf(e.CommittedAt)}, w.PutResource.InService, superseded)
 	case w.OutOfService != nil:
 		u := f.named(w.OutOfService.Resource)
 		if u == nil { // the log lacks the request that added it
@@ -94,6 +97,24 @@ func (f *fleet) follow(e *client.Entry) {
 		window := f.windows[w.Cancel.Booking]
 		if window.end = min(window.end, made); w.Cancel.Rewrite {
 			window.end = window.start
+		}
+	}
+}
+
+// learn adds the units of a row, in case the log lacks the requests that have added them.
+func (f *fleet) learn(slots []slot) {
+	for _, s := range slots {
+		if f.byID[s.unit] == nil {
+			f.add(s.unit)
+		}
+	}
+}
+
+// respell gives some slots the fleet's names. A site that has added a unit in the dark shows it in its own spelling.
+func (f *fleet) respell(slots []slot) {
+	for i, s := range slots {
+		if u := f.named(s.unit); u != nil {
+			slots[i].unit = u.id
 		}
 	}
 }
@@ -115,16 +136,4 @@ func (f *fleet) outages(name string) []slot {
 		out = append(out, *w)
 	}
 	return slices.DeleteFunc(out, slot.isEmpty)
-}
-
-// firstChoices returns the slots that some needs ask for by name.
-func (f *fleet) firstChoices(needs []client.Need) (slots []client.Slot) {
-	for _, n := range needs {
-		if u := f.named(n.Resource); u != nil {
-			slots = append(slots, client.Slot{Resource: u.id, Start: n.Start, End: n.End})
-		} else if n.Resource != "" {
-			slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
-		}
-	}
-	return slots
 }

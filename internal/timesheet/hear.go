@@ -15,10 +15,13 @@ type story struct {
 	words []word
 }
 
-func (b *record) story() story {
+func (t *Sheet) story(b *record) story {
 	s, said := story{record: b}, b.said
+	for _, w := range said {
+		t.fleet.respell(w.slots)
+	}
 	if len(said) > 1 {
-		said = withCopiesInOrder(inOrderOfMaking(withRetriesJoined(said)))
+		said = withCopiesInOrder(inOrderOfMaking(withRetriesJoined(t.untilHeard(said))))
 	}
 	for _, w := range said {
 		s.rows = b.rows[:w.rowsBefore] // its author knew of no later one
@@ -26,6 +29,28 @@ func (b *record) story() story {
 	}
 	s.rows = b.rows
 	return s
+}
+
+// untilHeard lets a word go on waiting past its commit, until the next acknowledgement or the next sign that its site is in touch.
+// Its write may have left on a stick or a laptop, with no answer coming back. Only a late acknowledgement suggests that.
+func (t *Sheet) untilHeard(said []word) []word {
+	words := slices.Clone(said)
+	for i, w := range said {
+		heard := never
+		for _, later := range said[i+1:] {
+			if at := minuteOf(later.made); w.waited && later.acknowledges && at >= w.committed {
+				heard = min(heard, at)
+			}
+		}
+		if heard == never {
+			continue
+		}
+		if next, _ := slices.BinarySearch(t.inTouch[w.site], w.committed); next < len(t.inTouch[w.site]) {
+			heard = min(heard, t.inTouch[w.site][next])
+		}
+		words[i].committed = heard
+	}
+	return words
 }
 
 // withRetriesJoined makes one write of all its copies.
@@ -45,7 +70,7 @@ func withRetriesJoined(said []word) []word {
 			case later && other.refused != dawn && !(w.pending && other.pending) && (other.answered.After(w.answered) || !w.stops):
 				w.committed, w.withdrawn = min(w.committed, other.refused), true
 			case later: // the crew could hear the outcome where it had gone to
-				w.committed = min(w.committed, other.committed)
+				w.committed, w.final = min(w.committed, other.committed), min(w.final, other.final)
 			case other.gives != 0 || w.from >= minuteOf(other.made):
 				*w = w.retriedAt(w.answered)
 			default: // it has spoken of the past from the first, and the crew had nothing in between

@@ -5,18 +5,17 @@ import (
 	"slices"
 )
 
-// The marks of time that is not paid.
-const (
-	shownThenLost = "shown_then_lost" // an answer gave it, but another crew is paid for it, or a commit or a later answer took it back
-	takenUnseen   = "taken_unseen"    // somebody else took it away, and the crew had not acknowledged that
-	heldUnseen    = "held_unseen"     // the booking holds it, but nobody had been told so by then
-)
-
 // units returns what a crew has in a minute. Rule 5: that is its latest word while that holds, and otherwise the committed row.
 func (s *story) units(name string, m minute) []string {
 	if w := s.holdingWord(theSlots, name, m); w != nil {
 		return s.unitsBy(w, name, m)
-	} else if r := s.rowAt(m, anybody); r != nil && r.labels[owner] == name {
+	}
+	return s.committedUnits(name, m)
+}
+
+// committedUnits returns what the row that was committed by a minute gives a crew then.
+func (s *story) committedUnits(name string, m minute) []string {
+	if r := s.rowAt(m, anybody); r != nil && r.labels[owner] == name {
 		return unitsAt(r.slots, m)
 	}
 	return nil
@@ -99,15 +98,17 @@ func (s *story) unitsBy(w *word, name string, m minute) []string {
 // No such commit brings back a crew that has stopped work, and one that leaves the booking with another crew is no news for this one.
 func (s *story) holds(w *word, a aspect, m minute) bool {
 	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
-		news := r.labels[owner] == w.to && !(a == theSlots && s.knewOf(w, &r)) || r.changes.has(owner)
+		news := r.labels[owner] == w.to && !s.knewOf(w, a, &r) || r.changes.has(owner)
 		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
 	}))
 }
 
-// knewOf reports whether a crew had acknowledged the slots of a row before it had a word, while their write was still waiting.
-func (s *story) knewOf(w *word, r *row) bool {
+// knewOf reports whether a crew had acknowledged an aspect of a row before it had a word, while the row's write was still waiting.
+// An acknowledgement names only slots, so for a label it must have been made where that write waited.
+func (s *story) knewOf(w *word, a aspect, r *row) bool {
 	return slices.ContainsFunc(s.words, func(seen word) bool {
-		return seen.acknowledges && seen.to == w.to && seen.made.Before(w.made) && !seen.made.Before(r.made) && slices.Equal(seen.slots, r.slots)
+		return seen.acknowledges && seen.to == w.to && seen.made.Before(w.made) && !seen.made.Before(r.made) && slices.Equal(seen.slots, r.slots) &&
+			(a == theSlots || seen.site == r.site)
 	})
 }
 
@@ -119,52 +120,6 @@ func (s *story) rowAt(m minute, name string) *row {
 		}
 	}
 	return nil
-}
-
-// doubtful returns all that a crew may have gone by in a minute. Rule 8: that is the last word that it has had for certain,
-// and every word and row since. A dispatcher's correction settles whatever had committed when it was made.
-func (s *story) doubtful(name string, m minute) (units []string) {
-	first, since, settled := 0, dawn, minute(-1)
-	for i := range s.words {
-		w := &s.words[i]
-		if !w.speaks(theSlots, name, m) || !w.counts(m) {
-			continue
-		}
-		if w.certain && w.to == name {
-			first, since = i, minuteOf(w.made)
-		}
-		if w.correctsForAll(theSlots, m) {
-			settled = minuteOf(w.made)
-		}
-	}
-	for i := first; i < len(s.words); i++ {
-		if w := &s.words[i]; w.speaks(theSlots, name, m) && w.committed > settled {
-			units = append(units, s.unitsBy(w, name, m)...)
-		}
-	}
-	for i, r := range s.rows {
-		at := minuteOf(r.committed)
-		if at < since || at > m || at <= settled {
-			continue
-		}
-		// The rows of a crew's own backlog pass by in a moment, and the words say what it went by.
-		if passed := r.by == name && i+1 < len(s.rows) && minuteOf(s.rows[i+1].committed) <= at; !passed && r.labels[owner] == name {
-			units = append(units, unitsAt(r.slots, m)...)
-		}
-	}
-	slices.Sort(units)
-	return slices.Compact(units)
-}
-
-// markOf says why a crew is not paid for a unit that it may have gone by.
-func (s *story) markOf(name, unit string, m minute) string {
-	has := func(r row) bool { return r.labels[owner] == name && slices.Contains(unitsAt(r.slots, m), unit) }
-	for i := 1; i < len(s.rows); i++ {
-		if has(s.rows[i-1]) && !has(s.rows[i]) && s.rows[i].by != name {
-			return takenUnseen
-		}
-	}
-	return shownThenLost
 }
 
 // turns returns every minute at which the functions above can give another answer than in the minute before, in order.
@@ -179,7 +134,7 @@ func (s *story) turns(more ...minute) []minute {
 		edges(r.slots)
 	}
 	for _, w := range s.words {
-		more = append(more, w.from, w.countFrom, minuteOf(w.made), w.committed)
+		more = append(more, w.from, w.countFrom, minuteOf(w.made), w.final, w.committed)
 		edges(w.slots)
 	}
 	slices.Sort(more)

@@ -3,8 +3,10 @@
 //
 //	sheet.go   collects the rows and the words of each booking (rules 2 and 3)
 //	hear.go    puts the words in order, and says whom they reached (rules 3 and 4)
-//	minute.go  says what a crew had, and may have had, in one minute (rules 5, 6 and 8)
-//	lines.go   pays each minute of a unit once (rule 7)
+//	minute.go  says what a crew had in one minute (rules 5 and 6)
+//	doubt.go   says what else it may have gone by (rules 8 and 9)
+//	lines.go   pays each minute of a unit once (rule 7), and compares the bookings of a request (rule 10)
+//	closed.go  keeps the pay of archived time (rule 11)
 //	fleet.go   follows the outages of units
 package timesheet
 
@@ -27,9 +29,15 @@ type Sheet struct {
 	records map[string]*record
 	fleet   fleet
 	level   uint8  // to which the log has raised the rules
-	closed  minute // an archive has closed the time before this
 	last    minute // of any commit
+	closed  closedTime
+
+	fates   map[string]client.Result // by id, the results that a later copy of the write has to share
+	inTouch map[string][]minute      // by site and in order, when a write from there has committed without waiting
 }
+
+// promptly is the most that a write from a site in touch may seem to take to commit, since two right clocks can be a minute apart.
+const promptly = 2 * time.Minute
 
 // keepsPastLevel is the first rules level at which an edit leaves worked time alone unless it says otherwise.
 const keepsPastLevel = 4
@@ -37,16 +45,18 @@ const keepsPastLevel = 4
 // A record is all that the log says about one booking.
 type record struct {
 	id, request string
-	booked      labels // as the book gave them
-	rows        []row  // in commit order
-	said        []word // in commit order
+	asked       string    // the request as the book gave it, which a double's row doesn't have
+	made        time.Time // its book
+	booked      labels    // as the book gave them
+	rows        []row     // in commit order
+	said        []word    // in commit order
 }
 
 // A row is a booking as one commit has left it.
 type row struct {
 	slots     []slot
 	labels    labels
-	by        string
+	by, site  string
 	made      time.Time // its write
 	committed time.Time
 	changes   aspects // in which it differs from the row before
@@ -69,8 +79,11 @@ type word struct {
 	from      minute // the first that it speaks of
 	countFrom minute // before this it is only listed, and decides no pay
 	committed minute // it was waiting until then
+	final     minute // when its write committed, which its site may have heard only later
 	refused   minute // when this copy of its write was rejected, or dawn
 
+	granted      bool // this copy was answered with success
+	waited       bool // it did not commit promptly
 	withdrawn    bool // a later copy of its write was refused
 	pending      bool // it got no answer, and gives only labels, which need none
 	elsewhere    bool // it is a dispatcher's, and the crew was not there to hear it
@@ -84,30 +97,57 @@ type word struct {
 // Follow takes the next entry of the log.
 func (t *Sheet) Follow(entry *client.Entry) {
 	t.last = max(t.last, minuteOf(entry.CommittedAt))
-	for _, e := range entry.Parts() {
+	if t.records == nil {
+		t.records, t.fates, t.inTouch = map[string]*record{}, map[string]client.Result{}, map[string][]minute{}
+		t.fleet = fleet{map[string]*unit{}, map[string]*unit{}, map[string]*slot{}}
+	}
+	if at, signs := minuteOf(entry.CommittedAt), t.inTouch[entry.Site]; !hasWaited(entry) && (signs == nil || signs[len(signs)-1] < at) {
+		t.inTouch[entry.Site] = append(signs, at)
+	}
+	parts := t.partsOf(entry)
+	conditional := len(parts) > 1 || entry.Write != nil && len(entry.Write.Plan) > 0 && entry.Write.Plan[0].If != ""
+	for _, e := range parts {
 		switch w, r := e.Write, e.Result; {
 		case w == nil || e.By == nil || r.Outcome == client.Declined || r.Denied == client.DeniedRights:
 		case w.Book != nil || w.Amend != nil || w.Release != nil || w.Cancel != nil:
-			t.takeAnswers(&e)
+			t.takeAnswers(&e, conditional)
 		case r.Outcome != client.Applied:
 		case w.Seen != nil:
 			t.takeMarks(&e)
 		case w.Archive != nil:
-			t.closed = max(t.closed, minuteOf(w.Archive.Before))
+			t.close(minuteOf(w.Archive.Before))
 		case w.Upgrade != nil:
 			t.level = w.Upgrade.Level
 		}
 		t.fleet.follow(&e)
 	}
+	commit := wordOf(entry)
 	for _, s := range entry.Bookings {
-		t.takeRow(entry, s)
+		t.takeRow(entry, commit, s)
 	}
 }
 
-func (t *Sheet) record(id string) *record {
-	if t.records == nil {
-		t.records = map[string]*record{}
+// partsOf returns an entry's write, or the steps of its plan. A duplicate shares the rejection of the copy that has its id,
+// as does each step that the first copy has left out.
+func (t *Sheet) partsOf(entry *client.Entry) []client.Entry {
+	r := entry.Result
+	if r.Outcome == client.Rejected && !r.IDFree || r.Outcome == client.Applied && entry.Write != nil && len(entry.Write.Plan) > 1 {
+		t.fates[r.ID] = r
 	}
+	parts, first := entry.Parts(), *entry
+	if first.Result = t.fates[r.ID]; r.Outcome == client.Duplicate && first.Result.Outcome != "" {
+		for i, part := range first.Parts() {
+			if part.Result.Outcome == client.Rejected {
+				parts[i].Result = part.Result
+			}
+		}
+	}
+	return parts
+}
+
+func hasWaited(e *client.Entry) bool { return e.CommittedAt.Sub(e.AcceptedAt) > promptly }
+
+func (t *Sheet) record(id string) *record {
 	if t.records[id] == nil {
 		t.records[id] = &record{id: id}
 	}
@@ -115,9 +155,9 @@ func (t *Sheet) record(id string) *record {
 }
 
 // wordOf begins a word with when, where and by whom a write was made.
-func (t *Sheet) wordOf(e *client.Entry) word {
-	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), countFrom: t.closed}
-	if e.Retry { // the log has whole seconds, and the first copy may share this one's
+func wordOf(e *client.Entry) word {
+	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), waited: hasWaited(e)}
+	if w.final = w.committed; e.Retry { // the log has whole seconds, and the first copy may share this one's
 		w.answered = w.answered.Add(time.Second / 2)
 	}
 	if w.from = minuteOf(w.made); e.By != nil {
@@ -128,7 +168,14 @@ func (t *Sheet) wordOf(e *client.Entry) word {
 
 // madeAt is never later than the commit, whatever the accepting replica's clock said.
 func madeAt(e *client.Entry) time.Time {
-	return slices.MinFunc([]time.Time{cmp.Or(e.MadeAt, e.AcceptedAt, e.CommittedAt), e.CommittedAt}, time.Time.Compare)
+	made := cmp.Or(e.MadeAt, e.AcceptedAt, e.CommittedAt)
+	for _, part := range e.Parts() {
+		// The ticket of a release has the minute of its making as that of its answer.
+		if s := part.Shown; s != nil && part.Write != nil && part.Write.Release != nil && !s.At.IsZero() && minuteOf(s.At) != minuteOf(made) {
+			made = cmp.Or(e.MadeAt, s.At)
+		}
+	}
+	return slices.MinFunc([]time.Time{made, e.CommittedAt}, time.Time.Compare)
 }
 
 // add leaves out the words of releases before 0.3.0, whose commits have no time. Their rows count for all time.
@@ -138,18 +185,19 @@ func (b *record) add(w word) {
 	}
 }
 
-// takeAnswers records what one copy of a book or an edit was answered.
-func (t *Sheet) takeAnswers(e *client.Entry) {
+// takeAnswers records what one copy of a book or an edit was answered. It is conditional if it is a step that is meant only
+// together with others, or if its plan's condition holds.
+func (t *Sheet) takeAnswers(e *client.Entry, conditional bool) {
 	b, w, needs := t.meaningOf(e)
 	result, shown := e.Result, cmp.Or(e.Shown, &client.Shown{Outcome: client.Pending})
-	w.corrects = w.corrects && isSuccess(result.Outcome)
+	w.corrects, w.granted = w.corrects && isSuccess(result.Outcome), isSuccess(shown.Outcome)
 	if result.Outcome == client.Conflict || result.Denied == client.DeniedToken || result.Denied == client.DeniedReplica {
 		w.countFrom = never // it may be a thief's
 	}
 
 	again := w.retriedAt(w.answered)
 	if e.Answered != nil { // this is a retry with an answer of its own, and shown is that of an earlier copy
-		w.answered = w.answered.Add(-time.Second)
+		w.answered, again.granted = w.answered.Add(-time.Second), isSuccess(e.Answered.Outcome)
 	}
 	switch {
 	case isSuccess(shown.Outcome):
@@ -163,7 +211,10 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 	case shown.Outcome == client.Pending && result.Outcome == client.Rejected && wasAwaited(e):
 		b.add(w.givingNothing(client.Rejected))
 	case shown.Outcome == client.Pending && result.Cause != client.NotChosen:
-		b.takePending(w, append(t.fleet.firstChoices(needs), uncut(result.Slots, needs)...), result)
+		if conditional && result.Outcome == client.Rejected {
+			w.countFrom = never // its crew can't act on it without an answer
+		}
+		b.takePending(w, append(firstChoices(needs), uncut(result.Slots, needs)...), result)
 	default:
 		b.add(w.givingNothing(shown.Outcome))
 	}
@@ -172,12 +223,25 @@ func (t *Sheet) takeAnswers(e *client.Entry) {
 		b.add(again.giving(e.Answered.Slots, false))
 	} else if e.Answered != nil {
 		b.add(again.givingNothing(e.Answered.Outcome))
+		if again.countFrom = never; e.Answered.Outcome == client.Pending && !w.granted { // the crew may never have heard the refusal
+			b.add(again.giving(firstChoices(needs), false))
+		}
 	}
 }
 
 // wasAwaited reports whether a copy committed while its client was waiting for that, and so was answered with its result.
 func wasAwaited(e *client.Entry) bool {
 	return e.CommittedAt.Sub(e.AcceptedAt) < time.Duration(e.WaitSeconds)*time.Second && e.WaitSeconds > 0
+}
+
+// firstChoices returns the slots that some needs ask for by name.
+func firstChoices(needs []client.Need) (slots []client.Slot) {
+	for _, n := range needs {
+		if n.Resource != "" {
+			slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
+		}
+	}
+	return slots
 }
 
 // uncut returns, at their full length, the slots of some needs that a late commit has cut short. A tentative result may have had all that time.
@@ -224,7 +288,7 @@ func (t *Sheet) takeDiverts(e *client.Entry, book word, shown []slot) {
 	}
 	for _, id := range e.Write.Book.Divert {
 		if other := t.records[id]; other != nil && other.wasGivenAnyOf(shown, minuteOf(book.made)) {
-			w := t.wordOf(e)
+			w := wordOf(e)
 			w.gives, w.dispatcher, w.stops, w.countFrom = only(theSlots), true, true, book.countFrom
 			other.add(w)
 		}
@@ -263,7 +327,7 @@ func (w word) retriedAt(at time.Time) word {
 
 // meaningOf says which booking a book or an edit is about, what it speaks of, and from when.
 func (t *Sheet) meaningOf(e *client.Entry) (b *record, w word, needs []client.Need) {
-	w = t.wordOf(e)
+	w = wordOf(e)
 	w.dispatcher = e.By.Rights != "crew"
 	switch op := e.Write; {
 	case op.Book != nil:
@@ -271,8 +335,9 @@ func (t *Sheet) meaningOf(e *client.Entry) (b *record, w word, needs []client.Ne
 			b = t.record(op.ID + " " + w.by)
 		}
 		w.to, w.books, w.dispatcher, w.from, w.gives, needs = cmp.Or(op.Book.For, w.by), true, false, dawn, only(theSlots), op.Book.Needs
-		if b.id, b.booked = op.ID, (labels{w.to, op.Book.Crew, op.Book.Incident}); len(b.rows) == 0 {
-			b.request = op.Book.Request
+		b.id, b.asked, b.made, b.booked = op.ID, op.Book.Request, cmp.Or(b.made, w.made), labels{w.to, op.Book.Crew, op.Book.Incident}
+		if len(b.rows) == 0 {
+			b.request = b.asked
 		}
 	case op.Amend != nil:
 		b, needs, w.corrects = t.record(op.Amend.Booking), op.Amend.Needs, op.Amend.Rewrite
@@ -293,7 +358,8 @@ func (t *Sheet) meaningOf(e *client.Entry) (b *record, w word, needs []client.Ne
 	default:
 		b, w.gives, w.stops = t.record(op.Release.Booking), only(theSlots), true
 		if at := minuteOf(op.Release.At); at != dawn {
-			w.from, w.corrects = at, at < w.from
+			// The tickets of 0.4.0 don't say when such a release was made. If it has two answers, the first may have come before that time.
+			w.from, w.corrects = at, at < w.from && (e.Answered == nil || !e.MadeAt.IsZero())
 			return b, w, nil
 		}
 	}
@@ -318,9 +384,9 @@ func (t *Sheet) takeMarks(e *client.Entry) {
 		if mark.Owner != schema.NameHash(e.By.Name) || slices.Contains(e.Outdated, i) {
 			continue
 		}
-		w := t.wordOf(e)
+		w := wordOf(e)
 		w.gives, w.certain, w.acknowledges = only(theSlots), true, true
-		w.from, w.countFrom = dawn, max(w.from, w.countFrom) // the crew may have read it long before
+		w.from, w.countFrom = dawn, w.from // the crew may have read it long before
 		for _, s := range mark.Slots {
 			w.slots = append(w.slots, slot{s.Resource, minuteOf(s.Start.Time()), minuteOf(s.End.Time())})
 		}
@@ -345,10 +411,10 @@ func (b *record) rowLabelled(sum uint32) *row {
 	return nil
 }
 
-// takeRow records how a commit has left a booking.
-func (t *Sheet) takeRow(e *client.Entry, s client.Stated) {
+// takeRow records how a commit has left a booking. The word says when and by whom its write was made.
+func (t *Sheet) takeRow(e *client.Entry, commit word, s client.Stated) {
 	b := t.record(s.ID)
-	r := row{slots: slotsOf(s.Slots), labels: labels{s.Owner, s.Crew, s.Incident}, by: t.wordOf(e).by, made: madeAt(e), committed: e.CommittedAt}
+	r := row{slots: slotsOf(s.Slots), labels: labels{s.Owner, s.Crew, s.Incident}, by: commit.by, site: commit.site, made: commit.made, committed: e.CommittedAt}
 	was := row{labels: r.labels}
 	if len(b.rows) > 0 {
 		was = b.rows[len(b.rows)-1]
@@ -370,7 +436,7 @@ func (t *Sheet) takeRow(e *client.Entry, s client.Stated) {
 
 	// A commit without its request doesn't say when it was made, and an edit below keepsPastLevel doesn't say whether it was meant
 	// for the past. Both count as corrections of the time that they have changed.
-	correction := t.wordOf(e)
+	correction := commit
 	correction.write, correction.dispatcher, correction.corrects, correction.slots = "", true, true, r.slots
 	bare, old := e.Write == nil, t.FirstLevel != 0 && max(t.FirstLevel, t.level) < keepsPastLevel
 	if moved != never && (bare || old && len(b.rows) > 0 && moved < correction.from) {
@@ -387,5 +453,6 @@ func (t *Sheet) takeRow(e *client.Entry, s client.Stated) {
 		}
 		b.add(w)
 	}
+	t.fleet.learn(r.slots)
 	b.rows = append(b.rows, r)
 }

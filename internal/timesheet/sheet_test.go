@@ -34,6 +34,7 @@ type logged struct {
 	by, site, booking string // if not those
 	made, committed   int
 	firstMade         int // by its ticket
+	shownAt           int // likewise, for a release
 	shown, holds      string
 	answer            client.Outcome // unless it was granted
 	answered          string         // to a retry with a ticket, or "-" if that was refused
@@ -63,6 +64,9 @@ func (l logged) entry(n int) *client.Entry {
 	if l.firstMade != 0 {
 		e.MadeAt = oClock(l.firstMade)
 	}
+	if l.shownAt != 0 {
+		e.Shown.At = oClock(l.shownAt)
+	}
 	if l.answered == "-" {
 		e.Answered = &client.Shown{Outcome: client.Rejected}
 	} else if l.answered != "" {
@@ -89,7 +93,7 @@ func (l logged) entry(n int) *client.Entry {
 		}
 		l.Seen = &client.Seen{Marks: []string{base64.RawURLEncoding.EncodeToString(mark.Append(nil))}}
 	}
-	if l.outcome == "" && (l.Book != nil || l.Amend != nil || l.Cancel != nil || l.Release != nil) {
+	if e.Result.ID = l.ID; l.outcome == "" && (l.Book != nil || l.Amend != nil || l.Cancel != nil || l.Release != nil) {
 		e.Bookings = []client.Stated{{ID: id, Version: l.ID, Slots: hours(l.holds), Owner: cmp.Or(l.owner, "e41"), Crew: l.crew, Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
 	}
 	if l.bare {
@@ -114,19 +118,23 @@ func check(t *testing.T, firstLevel uint8, samples map[string]sample) {
 		for i, l := range c.log {
 			sheet.Follow(l.entry(i))
 		}
-		lines := sheet.Lines(oClock(23))
-		slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Or(strings.Compare(a.Incident, b.Incident), a.Start.Compare(b.Start)) })
-		var got []string
-		for _, l := range lines {
-			if l.Paid != (l.Mark == "" || l.Mark == "out_of_service") {
-				t.Errorf("%s: the sheet has %+v", name, l)
-			}
-			text := fmt.Sprintf("%s %s%d-%d %s %s %s", l.Incident, l.Resource, l.Start.Hour(), l.End.Hour(), strings.TrimPrefix(l.Owner, "e41"), l.Crew, l.Mark)
-			got = append(got, strings.Join(strings.Fields(text), " "))
+		checkSheet(t, name, &sheet, c.want)
+	}
+}
+
+func checkSheet(t *testing.T, name string, sheet *Sheet, want string) {
+	lines := sheet.Lines(oClock(23))
+	slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Or(strings.Compare(a.Incident, b.Incident), a.Start.Compare(b.Start)) })
+	var got []string
+	for _, l := range lines {
+		if l.Paid != (l.Mark == "" || l.Mark == "out_of_service" || l.Mark == "in_doubt") {
+			t.Errorf("%s: the sheet has %+v", name, l)
 		}
-		if got := strings.Join(got, ", "); got != c.want {
-			t.Errorf("%s:\nthe sheet has %q,\n         want %q", name, got, c.want)
-		}
+		text := fmt.Sprintf("%s %s%d-%d %s %s %s", l.Incident, l.Resource, l.Start.Hour(), l.End.Hour(), strings.TrimPrefix(l.Owner, "e41"), l.Crew, l.Mark)
+		got = append(got, strings.Join(strings.Fields(text), " "))
+	}
+	if got := strings.Join(got, ", "); got != want {
+		t.Errorf("%s:\nthe sheet has %q,\n         want %q", name, got, want)
 	}
 }
 
@@ -210,10 +218,10 @@ func TestTheHoursOfABooking(t *testing.T) {
 		"a dispatcher's amend is the crew's, though the dispatcher first had the booking": {[]logged{
 			{Write: book, by: "hq", owner: "hq", made: 1, shown: "A6-18", holds: "A6-18"}, {Write: client.Write{Amend: &client.Amend{For: "e41", Incident: new("Pine")}}, by: "hq", made: 7, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(7)},
 			{Write: amend, by: "hq", made: 8, committed: 15, shown: "B8-18 A6-8", outcome: client.Rejected}, {Write: release, made: 11, committed: 15, shown: "B8-11 A6-8", holds: "A6-11", incident: "Pine"},
-		}, "Cedar A6-7 hq, Pine A7-8, Pine A8-11 shown_then_lost, Pine B8-11"},
+		}, "Cedar A6-7 hq, Pine A7-8, Pine A8-11 shown_then_lost, Pine B8-11 in_doubt"},
 		"a stranger has no hours":                      {[]logged{booked, strangers, {Write: seen, shown: "B6-18", by: "e9", made: 9}}, "Cedar A6-18"},
-		"a note doesn't end the hours of a lost amend": {[]logged{booked, lostChange, {Write: note, made: 9, committed: 16, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-8, Cedar A8-15 held_unseen, Cedar B8-15, Cedar A15-18, Cedar B15-18 shown_then_lost"},
-		"nor does an earlier amend":                    {[]logged{booked, lostChange, {Write: amend, made: 7, committed: 16, shown: "A6-19", holds: "A6-19"}}, "Cedar A6-8, Cedar A8-15 held_unseen, Cedar B8-15, Cedar A15-19, Cedar B15-18 shown_then_lost"},
+		"a note doesn't end the hours of a lost amend": {[]logged{booked, lostChange, {Write: note, made: 9, committed: 16, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-8, Cedar A8-15 held_unseen, Cedar B8-15, Cedar A15-18 in_doubt, Cedar B15-18 shown_then_lost"},
+		"nor does an earlier amend":                    {[]logged{booked, lostChange, {Write: amend, made: 7, committed: 16, shown: "A6-19", holds: "A6-19"}}, "Cedar A6-8, Cedar A8-15 held_unseen, Cedar B8-15, Cedar A15-19 in_doubt, Cedar B15-18 shown_then_lost"},
 		"a note claims no hours that were released": {[]logged{
 			booked, {Write: release, made: 8, shown: "A6-8", holds: "A6-8"}, {Write: note, made: 9, committed: 15, shown: "A6-18", holds: "A6-8"},
 		}, "Cedar A6-8"},
@@ -221,11 +229,11 @@ func TestTheHoursOfABooking(t *testing.T) {
 			{Write: cancel, made: 11, outcome: client.Applied}, lost, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Rejected},
 		}, "Cedar A6-8, Cedar B8-11"},
 		"an acknowledged unit of a pending book":              {[]logged{{Write: book, made: 6, committed: 15, answer: client.Pending, holds: "B15-18"}, {Write: seen, shown: "B6-18", made: 7, committed: 15}}, "Cedar A6-7 shown_then_lost, Cedar B6-7 shown_then_lost, Cedar B7-18"},
-		"after an answer, it counts from the acknowledgement": {[]logged{lost, {Write: seen, shown: "B6-18", made: 9, committed: 20}}, "Cedar A6-9, Cedar B6-9 shown_then_lost, Cedar B9-18"},
+		"after an answer, it counts from the acknowledgement": {[]logged{lost, {Write: seen, shown: "B6-18", made: 9, committed: 20}}, "Cedar A6-9 in_doubt, Cedar B6-9 shown_then_lost, Cedar B9-18"},
 		"an overtaken correction counts from the start":       {[]logged{booked, toPine, correction}, "Oak A6-14, Pine A14-18"},
 		"or from the end of a closed season": {[]logged{
 			booked, toPine, archive(8, 15), correction,
-		}, "Cedar A6-8, Oak A8-14, Pine A14-18"},
+		}, "Cedar A6-8 in_doubt, Oak A8-14, Pine A14-18"},
 		"until the record is corrected": {[]logged{
 			booked, {Write: moveTo("Pine"), made: 9, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: client.Write{Amend: &client.Amend{Incident: new("Pine"), Rewrite: true}}, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
 		}, "Pine A6-18"},
@@ -242,28 +250,28 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 		"a rival that is lost too has the time that the office had shown": {[]logged{
 			rivals, {Write: erase, by: "hq", booking: "r", owner: "e9", made: 12, committed: 12, answer: client.Rejected, outcome: client.Rejected}, lost,
 		}, "Cedar A6-12, Cedar A12-13 shown_then_lost, Cedar A12-13 e9, Cedar A13-18"},
-		"a refusal is not paid for having turned out well": {[]logged{{Write: book, made: 1, committed: 12, answer: client.Rejected, holds: "A6-18"}}, "Cedar A6-12 held_unseen, Cedar A12-18"},
+		"a refusal is not paid for having turned out well": {[]logged{{Write: book, made: 1, committed: 12, answer: client.Rejected, holds: "A6-18"}}, "Cedar A6-12 held_unseen, Cedar A12-18 in_doubt"},
 		"a pending book is paid as it came out":            {[]logged{{Write: book, made: 20, answer: client.Pending, holds: "A6-18"}}, "Cedar A6-18"},
 		"and only listed if it was rejected":               {[]logged{{Write: book, made: 1, committed: 20, answer: client.Pending, outcome: client.Rejected}}, "Cedar A6-18 shown_then_lost"},
 		"a pending amend counts from its commit": {[]logged{booked, {Write: amend, made: 8, committed: 15, answer: client.Pending, holds: "B8-18 A6-8"}, {Write: seen, shown: "B8-18 A6-8", made: 15}},
-			"Cedar A6-15, Cedar B8-15 shown_then_lost, Cedar B15-18"},
+			"Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 shown_then_lost, Cedar B15-18"},
 		"or from its acknowledgement": {[]logged{booked, {Write: amend, made: 8, committed: 15, answer: client.Pending, holds: "B8-18 A6-8"}, {Write: seen, shown: "B8-18 A6-8", made: 8, committed: 15}},
 			"Cedar A6-8, Cedar B8-18"},
 		"a pending incident counts though it is rejected for want of its book": {[]logged{
 			{Write: moveTo("Pine"), site: "office", made: 9, answer: client.Pending, outcome: client.Rejected}, {Write: book, made: 1, committed: 12, shown: "A6-18", holds: "A6-18"},
-		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		}, "Cedar A6-9, Cedar A12-18 in_doubt, Pine A9-12 in_doubt"},
 		"unless it is a dispatcher's": {[]logged{
 			{Write: moveTo("Pine"), by: "hq", site: "camp", made: 9, answer: client.Pending, outcome: client.Rejected}, {Write: book, made: 1, committed: 12, shown: "A6-18", holds: "A6-18"},
 		}, "Cedar A6-18"},
 		"a pending release needs no answer":         {[]logged{booked, {Write: release, made: 9, committed: 20, answer: client.Pending, holds: "A6-9"}}, "Cedar A6-9"},
-		"a dispatcher in the camp is heard at once": {[]logged{booked, {Write: amend, by: "hq", site: "camp", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}}, "Cedar A6-8, Cedar A8-18 taken_unseen, Cedar B8-18"},
+		"a dispatcher in the camp is heard at once": {[]logged{booked, {Write: amend, by: "hq", site: "camp", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}}, "Cedar A6-8, Cedar A8-18 taken_unseen, Cedar B8-18 in_doubt"},
 		"one elsewhere counts from her commit": {[]logged{
 			booked, {Write: amend, by: "hq", site: "ridge", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B15-18 A6-15"}, {Write: seen, shown: "B15-18 A6-15", made: 15},
-		}, "Cedar A6-15, Cedar B8-15 shown_then_lost, Cedar B15-18"},
+		}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 shown_then_lost, Cedar B15-18"},
 		"or from when the crew acknowledges it there": {[]logged{
 			booked, {Write: moveTo("Pine"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(15)},
 			{Write: seen, site: "ridge", shown: "A6-18", made: 9, committed: 15},
-		}, "Cedar A6-9, Pine A9-18"},
+		}, "Cedar A6-8, Cedar A8-9 in_doubt, Pine A9-18"},
 		"which holds for a handover too": {[]logged{
 			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(15)},
 			{Write: seen, site: "ridge", made: 8, committed: 15}, {Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 15},
@@ -272,14 +280,14 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 7, committed: 20, shown: "A6-18", outcome: client.Rejected},
 			{Write: amend, by: "h7", site: "ridge", made: 8, committed: 20, shown: "B8-12 A6-8", outcome: client.Rejected},
 			{Write: amend, by: "hq", site: "ridge", made: 9, committed: 20, shown: "B8-14 A6-8", outcome: client.Rejected},
-		}, "Cedar A6-18, Cedar A7-8 h7 shown_then_lost, Cedar B8-14 h7"},
+		}, "Cedar A6-7, Cedar A7-18 in_doubt, Cedar A7-8 h7 shown_then_lost, Cedar B8-12 h7, Cedar B12-14 h7 in_doubt"},
 		"a row that stood for a moment may have been read": {[]logged{
 			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 2, committed: 10, answer: client.Rejected, holds: "A6-18", owner: "h7", labelsFrom: oClock(10)},
 			{Write: seen, made: 10}, {Write: cancel, by: "hq", made: 10, holds: "A6-10", owner: "h7"},
 		}, "Cedar A6-10, Cedar A10-18 h7 taken_unseen"},
 		"a later commit of a dispatcher ends a waiting word": {[]logged{
 			booked, {Write: amend, by: "hq", made: 10, shown: "C10-18 A6-10", holds: "C10-18 A6-10"}, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", holds: "B8-18 C10-18 A6-8"},
-		}, "Cedar A6-8, Cedar B8-10, Cedar B10-18 shown_then_lost, Cedar C10-18"},
+		}, "Cedar A6-8, Cedar B8-10, Cedar B10-18 shown_then_lost, Cedar C10-18 in_doubt"},
 		"an overtaken handover counts until the next": {[]logged{
 			booked, {Write: handTo("e9"), by: "hq", made: 12, shown: "A6-18", holds: "A6-18", owner: "e9", labelsFrom: oClock(12)},
 			{Write: handTo("h7"), by: "hq", site: "camp", made: 9, committed: 13, shown: "A6-18", outcome: client.Rejected},
@@ -310,25 +318,25 @@ func TestADispatcherSpeaksOfWhatHerSiteShows(t *testing.T) {
 	check(t, 0, map[string]sample{
 		"an edit is for the heir where the handover waits": {[]logged{
 			booked, atRidge, {Write: amend, by: "hq", site: "ridge", made: 10, committed: 15, shown: "B10-18 A6-10", holds: "B15-18 A6-15", owner: "h7"},
-		}, "Cedar A6-15, Cedar A8-15 h7 shown_then_lost, Cedar B10-15 h7 shown_then_lost, Cedar A15-18 taken_unseen, Cedar A15-18 h7 taken_unseen, Cedar B15-18 h7"},
+		}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar A8-15 h7 shown_then_lost, Cedar B10-15 h7 shown_then_lost, Cedar A15-18 taken_unseen, Cedar A15-18 h7 taken_unseen, Cedar B15-18 h7 in_doubt"},
 		"and for the former owner at the office": {[]logged{
 			booked, {Write: amend, by: "hq", made: 10, shown: "B10-12 A6-10", holds: "B10-12 A6-10"},
 			{Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", outcome: client.Rejected}, heirHears,
-		}, "Cedar A6-10, Cedar A6-10 h7 shown_then_lost, Cedar A10-18 taken_unseen, Cedar A10-15 h7, Cedar B10-12, Cedar A15-18 h7 shown_then_lost"},
+		}, "Cedar A6-8, Cedar A6-10 h7 shown_then_lost, Cedar A8-10 in_doubt, Cedar A10-18 taken_unseen, Cedar A10-15 h7, Cedar B10-12 in_doubt, Cedar A15-18 h7 shown_then_lost"},
 		"whose release there is no news for the heir": {[]logged{
 			booked, {Write: release, site: "office", made: 10, shown: "A6-10", holds: "A6-10"},
 			{Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 20, shown: "A6-18", outcome: client.Rejected},
 			{Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 20},
-		}, "Cedar A6-10, Cedar A6-10 h7 shown_then_lost, Cedar A10-18 h7"},
+		}, "Cedar A6-8, Cedar A6-10 h7 shown_then_lost, Cedar A8-10 in_doubt, Cedar A10-18 h7"},
 		"an heir has the incident that waits with its handover": {[]logged{
 			booked, {Write: moveTo("Pine"), by: "hq", site: "ridge", made: 7, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(15)}, relabelled, heirHears,
-		}, "Cedar A6-15, Cedar A6-8 h7 shown_then_lost, Pine A8-15 h7 shown_then_lost, Pine A15-18 taken_unseen, Pine A15-18 h7"},
+		}, "Cedar A6-7, Cedar A6-8 h7 shown_then_lost, Cedar A7-15 in_doubt, Pine A8-15 h7 shown_then_lost, Pine A15-18 taken_unseen, Pine A15-18 h7"},
 		"a booking that is handed back is not the old row": {[]logged{
 			booked, handover, {Write: seen, made: 10}, {Write: release, by: "hq", made: 14, shown: "A6-14", holds: "A6-14", owner: "h7"},
 			{Write: handTo("e41"), by: "hq", site: "camp", made: 12, committed: 20, shown: "A6-18", outcome: client.Rejected}, {Write: seen, shown: "A6-18", made: 12, committed: 20},
-		}, "Cedar A6-10, Cedar A10-12 taken_unseen, Cedar A10-14 h7, Cedar A12-14 shown_then_lost, Cedar A14-18, Cedar A14-18 h7 taken_unseen"},
-		"a dark camp may not know of a handover":          {[]logged{booked, handover, inTheDark}, "Cedar A6-10, Cedar A10-18 taken_unseen, Cedar A10-18 h7, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
-		"which can't mislead a crew that has heard of it": {[]logged{booked, handover, {Write: seen, site: "office", made: 10}, inTheDark}, "Cedar A6-10, Cedar A10-18 h7, Cedar B12-18 h7 shown_then_lost"},
+		}, "Cedar A6-10, Cedar A10-12 taken_unseen, Cedar A10-12 h7, Cedar A12-14 shown_then_lost, Cedar A12-14 h7 in_doubt, Cedar A14-18, Cedar A14-18 h7 taken_unseen"},
+		"a dark camp may not know of a handover":          {[]logged{booked, handover, inTheDark}, "Cedar A6-10, Cedar A10-18 taken_unseen, Cedar A10-12 h7, Cedar A12-18 h7 in_doubt, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
+		"which can't mislead a crew that has heard of it": {[]logged{booked, handover, {Write: seen, site: "office", made: 10}, inTheDark}, "Cedar A6-10, Cedar A10-12 h7, Cedar A12-18 h7 in_doubt, Cedar B12-18 h7 shown_then_lost"},
 	})
 }
 
@@ -348,8 +356,8 @@ func TestCorrections(t *testing.T) {
 			booked, {Write: client.Write{Amend: &client.Amend{For: "h7", Rewrite: true}}, by: "hq", made: 20, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(0)},
 		}, "Cedar A6-18 h7"},
 		"a release from an earlier hour is one": {[]logged{booked, {Write: releaseAt(9), by: "hq", made: 20, shown: "A6-9", holds: "A6-9"}}, "Cedar A6-9"},
-		"one that was refused at first counts":  {[]logged{booked, {Write: rewrite, made: 20, answer: client.Rejected, holds: "B8-18"}}, "Cedar A6-18 shown_then_lost, Cedar B8-18"},
-		"none reaches into a closed season":     {[]logged{booked, archive(10, 19), {Write: erase, made: 20, holds: "A6-10"}}, "Cedar A6-10"},
+		"one that was refused at first counts":  {[]logged{booked, {Write: rewrite, made: 20, answer: client.Rejected, holds: "B8-18"}}, "Cedar A6-18 shown_then_lost, Cedar B8-18 in_doubt"},
+		"none reaches into a closed season":     {[]logged{booked, archive(10, 19), {Write: erase, made: 20, holds: "A6-10"}}, "Cedar A6-10 in_doubt"},
 		"nor is anything more paid there":       {[]logged{archive(10, 19), lost}, "Cedar A6-10 shown_then_lost, Cedar A10-18"},
 	})
 }
@@ -361,12 +369,12 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 		"the first answer counts until a retry has committed": {[]logged{
 			{Write: book, site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected}, firstCopy, {Write: seen, made: 20},
 		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
-		"or has been given another": {[]logged{{Write: book, site: "ridge", made: 9, committed: 12, shown: "B9-18", holds: "B9-18"}, firstCopy}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
-		"a ticket has both answers": {[]logged{{Write: book, made: 9, committed: 12, shown: "A6-18", answered: "B9-18", holds: "B9-18"}}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
+		"or has been given another": {[]logged{{Write: book, site: "ridge", made: 9, committed: 12, shown: "B9-18", holds: "B9-18"}, firstCopy}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18 in_doubt"},
+		"a ticket has both answers": {[]logged{{Write: book, made: 9, committed: 12, shown: "A6-18", answered: "B9-18", holds: "B9-18"}}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18 in_doubt"},
 		"the later answer counts, though its copy commits first": {[]logged{
 			{Write: book, firstMade: 6, made: 9, committed: 18, shown: "A6-18", answered: "B9-18", outcome: client.Rejected},
 			{Write: book, made: 6, committed: 18, shown: "A6-18", outcome: client.Duplicate},
-		}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18"},
+		}, "Cedar A6-9, Cedar A9-18 shown_then_lost, Cedar B9-18 in_doubt"},
 		"a retry undoes no later edit": {[]logged{
 			booked, {Write: withID("e41:2", amend), made: 8, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}, {Write: withID("e41:3", release), made: 10, shown: "B8-10 A6-8", holds: "B8-10 A6-8"},
 			{Write: withID("e41:2", amend), site: "ridge", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Duplicate},
@@ -374,27 +382,27 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 		"a refused retry leaves the word before it": {[]logged{
 			{Write: withID("e41:2", amend), site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected},
 			lost, {Write: withID("e41:2", amend), made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Duplicate},
-		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9, Cedar A9-18, Cedar B9-18 shown_then_lost"},
+		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9 in_doubt, Cedar A9-18 in_doubt, Cedar B9-18 shown_then_lost"},
 		"also if it was pending at first": {[]logged{
 			{Write: withID("e41:2", amend), site: "office", made: 9, answer: client.Pending, outcome: client.Rejected},
 			lost, {Write: withID("e41:2", amend), made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Duplicate},
-		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9, Cedar A9-18, Cedar B9-18 shown_then_lost"},
+		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9 in_doubt, Cedar A9-18 in_doubt, Cedar B9-18 shown_then_lost"},
 		"and leaves that listed, if the first copy has taken effect": {[]logged{
 			booked, {Write: withID("e41:2", release), made: 9, shown: "A6-9", holds: "A6-9"}, {Write: withID("e41:2", release), site: "ridge", made: 9, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
 		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
 		"a dark camp's answer outlasts an earlier refusal": {[]logged{
 			{Write: book, site: "office", made: 1, answer: client.Rejected, outcome: client.Rejected}, {Write: book, made: 2, committed: 12, shown: "A6-18", outcome: client.Duplicate},
-		}, "Cedar A6-12, Cedar A12-18 shown_then_lost"},
+		}, "Cedar A6-12 in_doubt, Cedar A12-18 shown_then_lost"},
 		"nothing is paid between a refusal and its retry": {[]logged{
 			{Write: book, site: "office", made: 10, shown: "A6-18", holds: "A6-18"}, {Write: book, made: 8, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
-		}, "Cedar A6-8, Cedar A8-10 held_unseen, Cedar A10-18"},
+		}, "Cedar A6-8, Cedar A8-10 held_unseen, Cedar A10-18 in_doubt"},
 		"a release that is granted only at a late retry corrects nothing": {[]logged{
 			booked, {Write: withID("e41:2", releaseAt(9)), site: "office", made: 12, shown: "A6-9", holds: "A6-9"},
 			{Write: withID("e41:2", releaseAt(9)), made: 8, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
 		}, "Cedar A6-12, Cedar A12-18 shown_then_lost"},
 		"a ticket's answer is withdrawn by its own retry": {[]logged{
 			{Write: release, site: "office", made: 9, committed: 10, answered: "-", outcome: client.Rejected}, lost,
-		}, "Cedar A6-18"},
+		}, "Cedar A6-9, Cedar A9-18 in_doubt"},
 		"a later retry doesn't say where the crew was before": {[]logged{
 			lost, {Write: release, by: "hq", site: "camp", made: 8, committed: 20, shown: "A6-8", outcome: client.Rejected},
 			{Write: book, site: "ridge", made: 12, committed: 20, shown: "A6-18", outcome: client.Duplicate},
@@ -408,7 +416,7 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 			lost, {Write: withID("hq:2", release), by: "hq", site: "camp", made: 9, committed: 20, shown: "A6-9", outcome: client.Duplicate},
 		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
 		"a copy from a revoked replica doesn't stand in the way": {[]logged{revoked, {Write: book, made: 20, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-18"},
-		"a thief's release hides nothing":                        {[]logged{booked, {Write: erase, made: 9, committed: 20, outcome: client.Rejected, denied: client.DeniedToken}}, "Cedar A6-18"},
+		"a thief's release hides nothing":                        {[]logged{booked, {Write: erase, made: 9, committed: 20, outcome: client.Rejected, denied: client.DeniedToken}}, "Cedar A6-18 in_doubt"},
 		"a book that has lost its id is only listed":             {[]logged{booked, {Write: book, by: "e9", made: 2, committed: 20, shown: "B6-9", outcome: client.Conflict}}, "Cedar A6-18, Cedar B6-9 e9 shown_then_lost"},
 	})
 }
@@ -461,16 +469,17 @@ func TestTimeOutOfServiceIsPaidWithAMark(t *testing.T) {
 	superseded, anothers := numbered("hq:1", false, 8, 12, 1), numbered("hq:1", false, 8, 12, 1)
 	superseded.outcome, superseded.cause, anothers.by = client.Rejected, client.Superseded, "hq2"
 	check(t, 0, map[string]sample{
-		"a window":                                {[]logged{known, booked, window}, "Cedar A6-8, Cedar A8-12 out_of_service, Cedar A12-18"},
-		"that is ended early":                     {[]logged{known, booked, window, end(cancel)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
-		"or was a mistake":                        {[]logged{known, booked, window, end(erase)}, "Cedar A6-18"},
-		"until further notice":                    {[]logged{known, booked, put("a", false, 9), put("A", true, 10, "in_service"), put("A", true, 14)}, "Cedar A6-9, Cedar A9-14 out_of_service, Cedar A14-18"},
-		"an overtaken put counts until the next":  {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), numbered("hq:1", false, 8, 12, 1)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
-		"also if it is rejected for that":         {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), superseded}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
-		"and ends no later outage of its session": {[]logged{known, booked, numbered("tab:1", false, 10, 10, 2), numbered("hq:7", true, 8, 12, 1)}, "Cedar A6-10, Cedar A10-18 out_of_service"},
-		"another author's is not overtaken":       {[]logged{known, booked, numbered("hq:2", true, 10, 10, 2), anothers}, "Cedar A6-8, Cedar A8-18 out_of_service"},
-		"lost time keeps its own":                 {[]logged{known, booked, taken, window}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
-		"a twin is another unit":                  {[]logged{known, twin, booked, put("a", false, 9)}, "Cedar A6-18"},
+		"a window":                                          {[]logged{known, booked, window}, "Cedar A6-8, Cedar A8-12 out_of_service, Cedar A12-18"},
+		"that is ended early":                               {[]logged{known, booked, window, end(cancel)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"or was a mistake":                                  {[]logged{known, booked, window, end(erase)}, "Cedar A6-18"},
+		"until further notice":                              {[]logged{known, booked, put("a", false, 9), put("A", true, 10, "in_service"), put("A", true, 14)}, "Cedar A6-9, Cedar A9-14 out_of_service, Cedar A14-18"},
+		"an overtaken put counts until the next":            {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), numbered("hq:1", false, 8, 12, 1)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"also if it is rejected for that":                   {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), superseded}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"and ends no later outage of its session":           {[]logged{known, booked, numbered("tab:1", false, 10, 10, 2), numbered("hq:7", true, 8, 12, 1)}, "Cedar A6-10, Cedar A10-18 out_of_service"},
+		"another author's is not overtaken":                 {[]logged{known, booked, numbered("hq:2", true, 10, 10, 2), anothers}, "Cedar A6-8, Cedar A8-18 out_of_service"},
+		"a late put ends a newer outage only at its commit": {[]logged{known, booked, anothers, numbered("hq:1", true, 7, 15, 1)}, "Cedar A6-8, Cedar A8-15 out_of_service, Cedar A15-18"},
+		"lost time keeps its own":                           {[]logged{known, booked, taken, window}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
+		"a twin is another unit":                            {[]logged{known, twin, booked, put("a", false, 9)}, "Cedar A6-18"},
 	})
 }
 
@@ -482,23 +491,23 @@ func TestTheLogSaysWhichAnswerACrewHasHeard(t *testing.T) {
 		}, "Cedar A6-18"},
 		"one that came after the wait": {[]logged{
 			{Write: pine, site: "creek", made: 9, committed: 10, waits: 30, answer: client.Pending, outcome: client.Rejected}, darkBook,
-		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		}, "Cedar A6-9, Cedar A12-18 in_doubt, Pine A9-12 in_doubt"},
 		"a declared retry in the second of a refusal": {[]logged{
 			{Write: pine, site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected}, darkBook,
 			{Write: pine, retry: true, made: 9, committed: 12, answer: client.Pending, outcome: client.Duplicate},
-		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		}, "Cedar A6-9, Cedar A12-18 in_doubt, Pine A9-12 in_doubt"},
 		"an acknowledged change that shows the old incident": {[]logged{
 			booked, {Write: pine, made: 9, committed: 12, answer: client.Pending, outcome: client.Rejected},
 			{Write: seen, shown: "A6-18", incident: "Cedar", made: 10, committed: 12},
-		}, "Cedar A6-9, Cedar A10-18, Pine A9-10"},
+		}, "Cedar A6-9, Cedar A10-18, Pine A9-10 in_doubt"},
 		"a declared retry that commits first": {[]logged{
 			{Write: book, retry: true, site: "creek", made: 6, committed: 9, shown: "B6-18", holds: "B9-18"},
 			{Write: book, made: 6, committed: 9, shown: "A6-18", outcome: client.Duplicate},
-		}, "Cedar A6-18 shown_then_lost, Cedar B6-18"},
+		}, "Cedar A6-18 shown_then_lost, Cedar B6-18 in_doubt"},
 		"two answers in an unknown order": {[]logged{
 			{Write: book, site: "creek", made: 6, committed: 9, shown: "B6-18", holds: "B9-18"},
 			{Write: book, made: 6, committed: 9, shown: "A6-18", outcome: client.Duplicate},
-		}, "Cedar A6-9, Cedar B6-9 shown_then_lost, Cedar A9-18 shown_then_lost, Cedar B9-18"},
+		}, "Cedar A6-9 in_doubt, Cedar B6-9 shown_then_lost, Cedar A9-18 shown_then_lost, Cedar B9-18 in_doubt"},
 	})
 }
 
@@ -508,7 +517,7 @@ func TestWhatACrewMayHaveReadInADarkCamp(t *testing.T) {
 	check(t, 0, map[string]sample{
 		"an edit that it had acknowledged doesn't undo its own later one": {[]logged{
 			booked, extended, {Write: seen, site: "creek", shown: "A6-20", made: 8, committed: 12}, swapped,
-		}, "Cedar A6-9, Cedar A9-12 held_unseen, Cedar B9-18, Cedar A12-20 shown_then_lost"},
+		}, "Cedar A6-9, Cedar A9-12 held_unseen, Cedar B9-12, Cedar A12-20 shown_then_lost, Cedar B12-18 in_doubt"},
 	})
 
 	e := logged{Write: book, made: 5, committed: 9, answer: client.Pending, holds: "B9-18"}.entry(0)

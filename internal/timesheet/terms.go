@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/fold"
 )
 
 // A minute is counted from the zero of time.Time.
@@ -69,7 +70,7 @@ func without(slots []slot, start, end minute) (rest []slot) {
 // overlap reports whether two lists of slots have a unit at the same time.
 func overlap(a, b []slot) bool {
 	return slices.ContainsFunc(a, func(s slot) bool {
-		return slices.ContainsFunc(b, func(o slot) bool { return s.unit == o.unit && s.start < o.end && o.start < s.end })
+		return slices.ContainsFunc(b, func(o slot) bool { return fold.Same(s.unit, o.unit) && s.start < o.end && o.start < s.end })
 	})
 }
 

@@ -328,9 +328,14 @@ func (s *longDay) checkExport() {
 	paid, strayed, pending := s.payroll()
 	exported := map[paidMinute]bool{}
 	for _, row := range must(csv.NewReader(strings.NewReader(s.run(dispatcher, office, "export", "--format", "hours"))).ReadAll())[1:] {
-		if mark := row[10]; mark == "total" || mark == "taken_unseen" || row[0] == "probe" || mark != "" && strayed[row[2]] {
+		mark, since := row[10], pending[row[2]]
+		afterPending := !since.IsZero() && mark != "total" && !must(time.Parse(time.RFC3339, row[6])).Before(since)
+		if mark == "in_doubt" && (afterPending || strayed[row[2]] || row[5] == "far") { // who has not heard that the dispatcher has ended its booking
+			mark = ""
+		}
+		if mark == "total" || mark == "taken_unseen" || row[0] == "probe" || mark != "" && strayed[row[2]] {
 			continue
-		} else if since, ok := pending[row[2]]; ok && (mark == "shown_then_lost" || mark == "held_unseen") && !must(time.Parse(time.RFC3339, row[6])).Before(since) {
+		} else if afterPending && (mark == "shown_then_lost" || mark == "held_unseen") {
 			continue
 		} else if mark != "" {
 			s.t.Fatalf("nothing has clashed, but the export has %v", row)

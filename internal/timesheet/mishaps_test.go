@@ -1,0 +1,186 @@
+package timesheet
+
+import (
+	"testing"
+
+	"emberline/client"
+)
+
+func TestAUnitIsOneInAllItsSpellings(t *testing.T) {
+	added := logged{Write: client.Write{PutResource: &client.Resource{ID: "A", InService: true}}, by: "hq", made: 1}
+	asTheCampSpellsIt := logged{Write: book, made: 1, committed: 20, shown: "a6-18", outcome: client.Rejected}
+	check(t, 0, map[string]sample{
+		"in an answer":                 {[]logged{added, rivals, asTheCampSpellsIt}, "Cedar A6-12, Cedar A12-13 shown_then_lost, Cedar A12-13 e9, Cedar A13-18"},
+		"that has committed before it": {[]logged{asTheCampSpellsIt, added}, "Cedar A6-18"},
+		"if the log lacks the put":     {[]logged{{Write: book, made: 1, committed: 12, shown: "a6-18", holds: "A6-18"}}, "Cedar A6-18"},
+		"in a mark":                    {[]logged{added, lost, {Write: seen, shown: "a6-18", made: 9, committed: 20}}, "Cedar A6-18"},
+	})
+}
+
+func TestAResentReleaseCountsFromItsFirstCopy(t *testing.T) {
+	resent := logged{Write: release, shownAt: 7, made: 15, shown: "A6-7", holds: "A6-7"}
+	check(t, 0, map[string]sample{"by itself": {[]logged{booked, resent}, "Cedar A6-7"}})
+
+	var sheet Sheet
+	sheet.Follow(booked.entry(0))
+	sheet.Follow(planOf(client.Applied, []*client.Entry{resent.entry(1)}))
+	checkSheet(t, "in a plan", &sheet, "Cedar A6-7")
+}
+
+// planOf makes a plan of alternatives whose steps are the writes of some entries. If it is applied, the last one is.
+func planOf(outcome client.Outcome, alternatives ...[]*client.Entry) *client.Entry {
+	plan := *alternatives[0][0]
+	plan.Write, plan.Shown, plan.Result, plan.Bookings = &client.Write{ID: "plan"}, &client.Shown{}, client.Result{ID: "plan", Outcome: outcome}, nil
+	for i, steps := range alternatives {
+		var alternative client.Alternative
+		for _, e := range steps {
+			step := e.Write.Step()
+			step.ID = e.Write.ID
+			alternative.Do, plan.Shown.Steps = append(alternative.Do, step), append(plan.Shown.Steps, *e.Shown)
+			if outcome == client.Applied && i == len(alternatives)-1 {
+				plan.Result.Steps, plan.Bookings = append(plan.Result.Steps, e.Result), append(plan.Bookings, e.Bookings...)
+			}
+		}
+		plan.Write.Plan = append(plan.Write.Plan, alternative)
+	}
+	return &plan
+}
+
+func TestAPendingPlanStopsNoWorkByAStepThatItHasNotTaken(t *testing.T) {
+	stop := logged{Write: cancel, made: 9, committed: 20, answer: client.Pending, holds: "A6-9"}.entry(1)
+	remark := logged{Write: note, made: 9, committed: 20, answer: client.Pending, holds: "A6-18"}.entry(2)
+	either := [][]*client.Entry{{stop}, {remark}}
+	for name, c := range map[string]struct {
+		copies []*client.Entry
+		want   string
+	}{
+		"rejected":             {[]*client.Entry{planOf(client.Rejected, []*client.Entry{stop, remark})}, "Cedar A6-9, Cedar A9-18 in_doubt"},
+		"a duplicate":          {[]*client.Entry{planOf(client.Applied, either...), planOf(client.Duplicate, either...)}, "Cedar A6-18"},
+		"but by its only step": {[]*client.Entry{planOf(client.Rejected, []*client.Entry{stop})}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
+	} {
+		var sheet Sheet
+		sheet.Follow(booked.entry(0))
+		for _, e := range c.copies {
+			sheet.Follow(e)
+		}
+		checkSheet(t, name, &sheet, c.want)
+	}
+}
+
+func TestADuplicateSharesTheRejectionOfItsFirstCopy(t *testing.T) {
+	twice := func(first logged) []logged {
+		first.ID, first.outcome = "e41:2", client.Rejected
+		second := first
+		second.outcome, second.denied = client.Duplicate, ""
+		return []logged{first, second}
+	}
+	stolen := func(w client.Write, shown string) []logged {
+		return twice(logged{Write: w, made: 9, committed: 20, shown: shown, denied: client.DeniedToken})
+	}
+	after := func(copies []logged) []logged { return append([]logged{booked}, copies...) }
+	check(t, 0, map[string]sample{
+		"a revoked book":               {stolen(book, "A6-18"), "Cedar A6-18 shown_then_lost"},
+		"a revoked release":            {after(stolen(release, "A6-9")), "Cedar A6-9, Cedar A9-18 in_doubt"},
+		"a revoked incident":           {after(stolen(moveTo("Pine"), "A6-18")), "Cedar A6-9, Cedar A9-18 in_doubt"},
+		"a write without the rights":   {twice(logged{Write: book, made: 1, committed: 20, answer: client.Pending, denied: client.DeniedRights}), ""},
+		"a rejection that was awaited": {after(twice(logged{Write: moveTo("Pine"), made: 9, waits: 30, answer: client.Pending})), "Cedar A6-18"},
+	})
+}
+
+func TestLaterCommitsOnlyMarkAndListInAClosedSeason(t *testing.T) {
+	resent := logged{Write: book, firstMade: 6, made: 10, shown: "A6-18", holds: "A6-18"}
+	firstCopy := logged{Write: book, made: 6, committed: 22, shown: "A6-18", outcome: client.Duplicate}
+	lateRivals := rivals
+	lateRivals.committed, lateRivals.site = 21, "ridge"
+	check(t, 0, map[string]sample{
+		"a first copy":   {[]logged{resent, archive(20, 21), firstCopy}, "Cedar A6-18"},
+		"a late release": {[]logged{booked, archive(12, 13), {Write: release, made: 9, committed: 15, shown: "A6-9", holds: "A6-12"}}, "Cedar A6-9, Cedar A9-12 in_doubt"},
+		"a late amend": {[]logged{booked, archive(12, 13), {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", holds: "B12-18 A6-12"}},
+			"Cedar A6-8, Cedar A8-12 in_doubt, Cedar B8-12 shown_then_lost, Cedar B12-18"},
+		"a refusal of a retry": {[]logged{
+			lost, archive(20, 21), {Write: book, site: "ridge", made: 9, committed: 22, answer: client.Rejected, outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 in_doubt"},
+		"a rival": {[]logged{lost, archive(20, 21), lateRivals}, "Cedar A6-12, Cedar A12-13 in_doubt, Cedar A12-13 e9 shown_then_lost, Cedar A13-18"},
+		"each season has its own archive": {[]logged{
+			booked, archive(8, 9), {Write: moveTo("Pine"), made: 7, committed: 10, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(8)}, archive(20, 21), archive(10, 22),
+		}, "Cedar A6-7, Cedar A7-8 in_doubt, Pine A8-18"},
+	})
+}
+
+func TestARequestIsNotPaidTwiceInSilence(t *testing.T) {
+	under := func(request, incident, owner string) client.Write {
+		return client.Write{Book: &client.Book{Request: request, Incident: incident, For: owner}}
+	}
+	own := logged{Write: under("E-7", "Cedar", ""), made: 2, committed: 12, shown: "A6-18", outcome: client.Rejected}
+	heard := logged{Write: seen, made: 12}
+	radioed := func(request string, made int) logged {
+		return logged{Write: under(request, "Cedar", "e41"), by: "hq", booking: "r", made: made, shown: "B6-18", holds: "B6-18"}
+	}
+	elsewhere, another := radioed("E-7", 3), radioed("E-7", 3)
+	elsewhere.Write, elsewhere.incident = under("E-7", "Pine", "e41"), "Pine"
+	another.Write, another.owner = under("E-7", "Cedar", "e9"), "e9"
+	check(t, 0, map[string]sample{
+		"the crew's own unit is paid":        {[]logged{radioed("e-7", 3), own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 held_unseen, Cedar B12-18"},
+		"also if dispatch names its book":    {[]logged{radioed("b", 3), own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 held_unseen, Cedar B12-18"},
+		"it may have read of an earlier one": {[]logged{radioed("E-7", 1), own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 in_doubt, Cedar B12-18"},
+		"or has acknowledged the other":      {[]logged{radioed("E-7", 3), {Write: seen, site: "office", booking: "r", shown: "B6-18", made: 9}, own, heard}, "Cedar A6-12 in_doubt, Cedar B6-9 held_unseen, Cedar B9-12 in_doubt, Cedar B12-18"},
+		"another crew's is marked":           {[]logged{another, own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 e9 in_doubt, Cedar B12-18 e9"},
+		"another number is another request":  {[]logged{radioed("E-8", 3), own, heard}, "Cedar A6-12, Cedar B6-18"},
+		"and so is that of another incident": {[]logged{elsewhere, own, heard}, "Cedar A6-12, Pine B6-18"},
+	})
+}
+
+func TestAWordHoldsUntilItsResultCanHaveComeBack(t *testing.T) {
+	carried := logged{Write: book, made: 1, committed: 8, shown: "A6-18", holds: "B8-18"}
+	heard := logged{Write: seen, shown: "B8-18", made: 15}
+	neighbour := func(made, committed int) logged {
+		return logged{Write: book, by: "e9", booking: "r", made: made, committed: committed, answer: client.Rejected, outcome: client.Rejected}
+	}
+	check(t, 0, map[string]sample{
+		"the crew acknowledges it late":     {[]logged{carried, heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
+		"a write that waited is no sign":    {[]logged{carried, neighbour(10, 15), heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
+		"its site was in touch before that": {[]logged{carried, neighbour(10, 10), heard}, "Cedar A6-8, Cedar A8-10 in_doubt, Cedar B8-10 held_unseen, Cedar A10-15 shown_then_lost, Cedar B10-15 in_doubt, Cedar B15-18"},
+		"it never does":                     {[]logged{carried}, "Cedar A6-8, Cedar A8-18 shown_then_lost, Cedar B8-18 in_doubt"},
+	})
+}
+
+func TestACrewsOwnSlowBacklogLeavesNoDoubt(t *testing.T) {
+	check(t, 0, map[string]sample{"its book commits an hour before its amend": {[]logged{
+		{Write: book, made: 1, committed: 10, shown: "A6-18", holds: "A6-18"}, {Write: amend, made: 8, committed: 11, shown: "B8-18 A6-8", holds: "B8-18 A6-8"},
+	}, "Cedar A6-8, Cedar B8-18"}})
+}
+
+func TestWhatTheStoriesWithMishapsHaveShown(t *testing.T) {
+	toPine := logged{Write: moveTo("Pine"), by: "hq", site: "camp", made: 8, committed: 12, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(8)}
+	toOak := logged{Write: moveTo("Oak"), site: "ridge", made: 10, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Oak", labelsFrom: oClock(10)}
+	under := func(incident, owner string) client.Write {
+		return client.Write{Book: &client.Book{Request: "E-7", Incident: incident, For: owner}}
+	}
+	own := logged{Write: under("Cedar", ""), made: 2, committed: 12, shown: "A6-12 B6-12", outcome: client.Rejected}
+	check(t, 0, map[string]sample{
+		"a resent release for later corrects nothing": {[]logged{
+			booked, {Write: releaseAt(9), by: "hq", made: 20, answer: client.Rejected, answered: "A6-9", holds: "A6-9"},
+		}, "Cedar A6-18"},
+		"an incident that the crew had acknowledged doesn't undo its own": {[]logged{
+			booked, toPine, {Write: seen, shown: "A6-18", made: 8, committed: 12}, toOak,
+		}, "Cedar A6-8, Oak A10-18, Pine A8-10"},
+		"the crew may have read a carried loss at the office": {[]logged{
+			{Write: book, made: 1, committed: 8, shown: "A6-18", outcome: client.Rejected}, {Write: seen, made: 15},
+		}, "Cedar A6-8, Cedar A8-15 in_doubt"},
+		"a unit that both bookings of a request have is paid": {[]logged{
+			{Write: under("Cedar", "e41"), by: "hq", booking: "r", made: 3, shown: "A6-12 C6-12", holds: "A6-12 C6-12"}, own,
+		}, "Cedar A6-12 shown_then_lost, Cedar A6-12 in_doubt, Cedar B6-12 in_doubt, Cedar C6-12 held_unseen"},
+		"a waiting incident can give a request a second booking": {[]logged{
+			{Write: under("Cedar", ""), made: 1, shown: "A6-18", holds: "A6-18"},
+			{Write: under("Pine", ""), booking: "r", made: 9, shown: "B9-12", holds: "B9-12", incident: "Pine"},
+			{Write: moveTo("Pine"), made: 8, committed: 18, shown: "A6-18", outcome: client.Rejected},
+		}, "Cedar A6-8, Pine A8-9, Pine A9-12 in_doubt, Pine B9-12 in_doubt, Pine A12-18"},
+	})
+
+	refused := logged{Write: moveTo("Pine"), made: 9, committed: 12, answer: client.Rejected, outcome: client.Rejected}.entry(1)
+	refused.Answered = &client.Shown{Outcome: client.Pending}
+	var sheet Sheet
+	sheet.Follow(booked.entry(0))
+	sheet.Follow(refused)
+	checkSheet(t, "a refusal whose retry is pending", &sheet, "Cedar A6-9, Cedar A9-18 in_doubt")
+}
