@@ -86,7 +86,7 @@ func TestAThiefsWriteDoesNotEndTheAudit(t *testing.T) {
 		},
 		"a condition that doesn't compile": func(e *client.Entry) {
 			need := clash()[2].Write.Book.Needs[0]
-			need.Else = []client.Fallback{{Kind: "tender", WithinKM: 5, Where: "(("}}
+			need.Else = []client.Fallback{{Kind: "tender", WithinKM: 5, Where: "(("}, {Kind: "tender", WithinKM: 1, Near: &client.Point{Lat: -80}}}
 			e.Write, e.Result.Outcome, e.Result.Cause = &client.Write{ID: e.Write.ID, Book: &client.Book{Needs: []client.Need{need}}}, client.Rejected, "held"
 		},
 	} {

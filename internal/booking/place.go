@@ -189,7 +189,7 @@ func (n *Need) demand(view state.Reader) []Fallback {
 		} else if f.Where == "" && !slices.ContainsFunc(f.Tags, lacks) {
 			break
 		}
-		f.Shift, f.Until = 0, 0
+		f.Near, f.Shift, f.Until = nil, 0, 0
 		return []Fallback{f}
 	}
 	return nil

@@ -174,7 +174,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 	for l, most := range map[load]struct{ spelledOut, longWay, allocations, allocated, kept float64 }{
 		{"usual", 40}:  {0.001, 0.15, 0.44, 690, 178},
 		{"usual", 1}:   {0.001, 0.15, 0.15, 80, 15.5},
-		{"bad-day", 1}: {0.001, 0.15, 0.23, 170, 78},
+		{"bad-day", 1}: {0.001, 0.15, 0.23, 170, 78.3},
 	} {
 		h := newHistory(t, l.mix, l.lines, commits)
 		h.mustHave(l.lines, schema.PutNotice, schema.PutShortage, schema.PutResource)

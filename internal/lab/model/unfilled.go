@@ -251,7 +251,7 @@ func (m *Model) demandOf(n client.Need) (demand []client.Fallback) {
 			more = more || !slices.ContainsFunc(unit.Tags, func(t string) bool { return m.fleet.fold(t) == m.fleet.fold(tag) })
 		}
 		if demand = nil; more {
-			demand = []client.Fallback{{Kind: f.Kind, WithinKM: f.WithinKM, Near: f.Near, Tags: f.Tags, Where: f.Where}}
+			demand = []client.Fallback{{Kind: f.Kind, WithinKM: f.WithinKM, Tags: f.Tags, Where: f.Where}}
 		}
 	}
 	return demand

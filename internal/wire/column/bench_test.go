@@ -81,7 +81,7 @@ func measure(b *testing.B, name string, entries int, messages []wire.Message) {
 	}
 }
 
-// A return takes as long as its bytes. A bad day's commits take more than in release 0.3.1, since a rejected book keeps the crew's place.
+// A return takes as long as its bytes. A bad day's commits take more than in release 0.3.1, since a rejected book keeps the crew's place and condition.
 // Raise a figure here only for a field that is worth the time.
 func TestBytesOfAReturnDoNotRise(t *testing.T) {
 	long.Only(t)
@@ -92,7 +92,7 @@ func TestBytesOfAReturnDoNotRise(t *testing.T) {
 		"season":  {func() *workload { return season(20_000) }, 10.15, 6.85, 7.55, 0.46},
 		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 15.8, 9.35, 10.15, 0.43},
 		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 25.8, 22.65, 23.35, 0.6},
-		"bad day": {func() *workload { return badDay(20_000) }, 29.05, 19.55, 24.45, 1.22},
+		"bad day": {func() *workload { return badDay(20_000) }, 29.05, 19.9, 25.0, 1.92},
 		"agency":  {func() *workload { return agency(t) }, 25.95, 28.8, 26.25, 1.75},
 	} {
 		expect := func(what string, most float64, l *link, entries int, messages []wire.Message) {
