@@ -86,9 +86,10 @@ func (r *Request) fixForTicket() {
 	setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0)
 }
 
-// isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.
+// isTimed reports whether the request's result may depend on when it was made. A release that gives no time has that in Shown.At.
+// One that does is a correction only if it was made later.
 func (r *Request) isTimed() bool {
-	return r.Op.mayRewrite() || r.Op == Book || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.isTimed() })
+	return r.Op.mayRewrite() || r.Op == Book || r.Op == Release && r.At != 0 || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.isTimed() })
 }
 
 // holdOfShown returns a hold of the request's site that has some of the slots which it was shown.

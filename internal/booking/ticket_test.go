@@ -139,3 +139,13 @@ func TestTheTicketOfAReleasePassesItsSite(t *testing.T) {
 	retry.redeem(f.Tables, other.waiting[0])
 	equal(t, "the site of the retry", retry.Site, "ridge")
 }
+
+func TestTheTicketOfAReleaseForLaterSaysWhenItWasMade(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.now = 70
+	release := releaseOf("a:1", 90)
+	ticket := f.leave("ridge").send("a:2", release, "applied A60-90")
+	equal(t, "it fits", release.UseTicket(f.Tables, "a:2", ticket), true)
+	equal(t, "the minute in which the retry was made", release.Made, 70)
+}
