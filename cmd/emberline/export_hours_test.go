@@ -64,3 +64,16 @@ func TestTheHoursGoByTheStatusOfTheReplicaThatHasTheLog(t *testing.T) {
 		t.Errorf("the status is that of %q (%v), want the office's", s.Replica, err)
 	}
 }
+
+func TestAnOldMachineDoesNotSpeakForItsDarkReplacementInTheHours(t *testing.T) {
+	status := client.Status{Sites: []client.Site{{Site: "ridge", Heard: true, SilentS: 1}}}
+	for revoked, want := range map[bool]bool{false: true, true: false} {
+		var said strings.Builder
+		warnOfWaitingWrites(&said, status, []client.Replica{
+			{Name: "post", Site: "ridge", Role: "camp", SilentS: 1}, {Name: "post", Site: "ridge", Role: "camp", SilentS: 100, Revoked: revoked},
+		})
+		if strings.Contains(said.String(), "ridge (no word of its server for 1m40s)") != want {
+			t.Errorf("with the silent one's key revoked: %v, the warning is %q", revoked, &said)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package timesheet
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 )
@@ -33,8 +34,7 @@ func (s *story) versions(name string, m minute) (versions [][]string) {
 	if first >= 0 {
 		since = s.words[first].made
 	}
-	for i := max(first, 0); i < len(s.words); i++ {
-		w := &s.words[i]
+	for w := range s.wordsSince(max(first, 0), name) {
 		if w.committed <= settled {
 			continue
 		}
@@ -66,6 +66,17 @@ func (s *story) versions(name string, m minute) (versions [][]string) {
 	return versions
 }
 
+// wordsSince yields the words from one of a crew's on. It adds those of others that were made earlier and answered later, as a retry can be.
+func (s *story) wordsSince(first int, name string) iter.Seq[*word] {
+	return func(yield func(*word) bool) {
+		for i := range s.words {
+			if w := &s.words[i]; (i >= first || w.by != name && w.answered.After(s.words[first].answered)) && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
 // passesBy reports whether a row has stood only for a moment, or only while its author's next write was waiting at the same site.
 // The words then say what that author went by.
 func (s *story) passesBy(i int) bool {
@@ -84,8 +95,12 @@ func (s *story) mayDiffer(label aspect, name string, m minute) bool {
 	if w, r := s.holdingWord(label, name, m), s.rowAt(m, name); w != nil && r != nil && w.final <= m && r.labels[label] != has {
 		return true // the crew may have read the result elsewhere
 	}
+	for w := range s.wordsSince(firstWord, name) {
+		if w.speaks(label, name, m) && differs(w.labels, w.committed) {
+			return true
+		}
+	}
 	return !known && s.booked[owner] == name && differs(s.booked, dawn) ||
-		slices.ContainsFunc(s.words[firstWord:], func(w word) bool { return w.speaks(label, name, m) && differs(w.labels, w.committed) }) ||
 		slices.ContainsFunc(s.rows[firstRow:], func(r row) bool {
 			return r.labels[owner] == name && minuteOf(r.committed) <= m && differs(r.labels, minuteOf(r.committed))
 		})

@@ -11,17 +11,18 @@ import (
 // A story is a booking's record with its words in the order of their making, each addressed to the crew that it is for.
 type story struct {
 	*record
-	rows  []row
-	words []word
+	rows    []row
+	words   []word
+	inTouch map[string][]minute // as in the Sheet
 }
 
 func (t *Sheet) story(b *record) story {
-	s, said := story{record: b}, b.said
+	s, said := story{record: b, inTouch: t.inTouch}, withFirstAnswersDated(b.said)
 	for _, w := range said {
 		t.fleet.respell(w.slots)
 	}
 	if len(said) > 1 {
-		said = withCopiesInOrder(inOrderOfMaking(withRetriesJoined(t.untilHeard(said))))
+		said = withCopiesInOrder(inOrderOfMaking(withRetriesJoined(s.untilHeard(said))))
 	}
 	for _, w := range said {
 		s.rows = b.rows[:w.rowsBefore] // its author knew of no later one
@@ -31,9 +32,22 @@ func (t *Sheet) story(b *record) story {
 	return s
 }
 
+// withFirstAnswersDated takes a write to have been answered when it was made. If its first copy is lost, the log has that answer only from a ticket.
+func withFirstAnswersDated(said []word) []word {
+	words := slices.Clone(said)
+	for i, w := range said {
+		earlier := func(o word) bool { return o.write == w.write && o.answered.Before(w.answered) }
+		if w.answered.Sub(w.made) > promptly && !slices.ContainsFunc(said, earlier) {
+			made := w.made.Add(time.Minute - time.Second) // a ticket has only the minute, and nothing in that is known to be newer
+			words[i].made, words[i].answered, words[i].waited = made, made, true
+		}
+	}
+	return words
+}
+
 // untilHeard lets a word go on waiting past its commit, until the next acknowledgement or the next sign that its site is in touch.
 // Its write may have left on a stick or a laptop, with no answer coming back. Only a late acknowledgement suggests that.
-func (t *Sheet) untilHeard(said []word) []word {
+func (s *story) untilHeard(said []word) []word {
 	words := slices.Clone(said)
 	for i, w := range said {
 		heard := never
@@ -45,12 +59,23 @@ func (t *Sheet) untilHeard(said []word) []word {
 		if heard == never {
 			continue
 		}
-		if next, _ := slices.BinarySearch(t.inTouch[w.site], w.committed); next < len(t.inTouch[w.site]) {
-			heard = min(heard, t.inTouch[w.site][next])
-		}
-		words[i].committed = heard
+		_, next := s.signsAround(w.site, w.committed)
+		words[i].committed = min(heard, next)
 	}
 	return words
+}
+
+// signsAround returns the last minute before m in which a site has been in touch, or dawn, and the first from m on, or never.
+func (s *story) signsAround(site string, m minute) (last, next minute) {
+	signs := s.inTouch[site]
+	i, _ := slices.BinarySearch(signs, m)
+	if last, next = dawn, never; i > 0 {
+		last = signs[i-1]
+	}
+	if i < len(signs) {
+		next = signs[i]
+	}
+	return last, next
 }
 
 // withRetriesJoined makes one write of all its copies.
@@ -165,11 +190,13 @@ func (s *story) hear(w word) {
 	if w.acknowledges && slices.ContainsFunc(s.rows, shows) && !s.viewOf(w).awaits(w.to, w.slots) {
 		w.from, w.committed = now, now // it says nothing that the rows don't
 	}
+	var doubts []word
 	if heir := w.labels[owner]; w.gives.has(owner) && heir != w.to {
 		// A handover leaves one crew with nothing, and tells the other what the first had.
 		for _, label := range []aspect{crew, incident} {
 			if !w.gives.has(label) && !w.corrects {
 				w.set(label, s.viewOf(w).labels[label])
+				doubts = append(doubts, s.otherLabels(w, label)...)
 			}
 		}
 		left := w
@@ -177,7 +204,30 @@ func (s *story) hear(w word) {
 		s.words = append(s.words, left)
 		w.to, w.certain = heir, heir == w.by
 	}
-	s.words = append(s.words, w)
+	s.words = append(append(s.words, w), doubts...)
+}
+
+// otherLabels returns, as words that are only listed, what a handover may have passed on instead. Its site may have gone dark
+// before a row came, and has also shown the waiting words that decide no pay.
+func (s *story) otherLabels(handover word, label aspect) (listed []word) {
+	list := func(l labels) {
+		w := handover
+		w.to, w.gives, w.labels, w.countFrom, w.certain = w.labels[owner], only(label), l, never, false
+		listed = append(listed, w)
+	}
+	now := minuteOf(handover.answered)
+	inTouch, _ := s.signsAround(handover.site, now+1)
+	for i, r := range s.rows {
+		if at := minuteOf(r.committed); handover.waited && r.changes.has(label) && inTouch < at && at <= now {
+			list(s.rows[i-1].labels)
+		}
+	}
+	for _, d := range s.words {
+		if d.countFrom == never && d.gives.has(label) && d.site == handover.site && now < d.committed {
+			list(d.labels)
+		}
+	}
+	return listed
 }
 
 // A view is a booking as one site shows it.

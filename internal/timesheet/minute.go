@@ -94,22 +94,13 @@ func (s *story) unitsBy(w *word, name string, m minute) []string {
 	return unitsAt(w.slots, m)
 }
 
-// holds reports whether a word was still waiting in a minute, and no other author's commit had changed that aspect since it was made.
+// holds reports whether a word was still waiting in a minute, and no later write of another author had committed a change of that aspect.
 // No such commit brings back a crew that has stopped work, and one that leaves the booking with another crew is no news for this one.
 func (s *story) holds(w *word, a aspect, m minute) bool {
 	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
-		news := r.labels[owner] == w.to && !s.knewOf(w, a, &r) || r.changes.has(owner)
-		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
+		news := r.labels[owner] == w.to || r.changes.has(owner)
+		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.made.After(w.made) && minuteOf(r.committed) <= m
 	}))
-}
-
-// knewOf reports whether a crew had acknowledged an aspect of a row before it had a word, while the row's write was still waiting.
-// An acknowledgement names only slots, so for a label it must have been made where that write waited.
-func (s *story) knewOf(w *word, a aspect, r *row) bool {
-	return slices.ContainsFunc(s.words, func(seen word) bool {
-		return seen.acknowledges && seen.to == w.to && seen.made.Before(w.made) && !seen.made.Before(r.made) && slices.Equal(seen.slots, r.slots) &&
-			(a == theSlots || seen.site == r.site)
-	})
 }
 
 // rowAt returns the last row of an owner that was committed by a minute, or nil.

@@ -161,9 +161,33 @@ func TestWhatTheStoriesWithMishapsHaveShown(t *testing.T) {
 		"a resent release for later corrects nothing": {[]logged{
 			booked, {Write: releaseAt(9), by: "hq", made: 20, answer: client.Rejected, answered: "A6-9", holds: "A6-9"},
 		}, "Cedar A6-18"},
-		"an incident that the crew had acknowledged doesn't undo its own": {[]logged{
-			booked, toPine, {Write: seen, shown: "A6-18", made: 8, committed: 12}, toOak,
-		}, "Cedar A6-8, Oak A10-18, Pine A8-10"},
+		"an earlier edit of dispatch doesn't undo the crew's own": {[]logged{booked, toPine, toOak}, "Cedar A6-8, Oak A10-18, Pine A8-10 in_doubt"},
+		"a resent handover passes on the incident of its making": {[]logged{
+			booked, {Write: moveTo("Pine"), site: "office", made: 12, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(12)},
+			{Write: handTo("h7"), by: "hq", site: "camp", firstMade: 8, made: 20, shown: "A6-18", outcome: client.Rejected},
+		}, "Cedar A6-8, Cedar A8-12 shown_then_lost, Cedar A8-18 h7, Pine A12-18 shown_then_lost"},
+		"a commit in the minute of a lost first copy is not newer": {[]logged{
+			booked, {Write: amend, by: "hq", made: 8, second: 3, shown: "C8-18 A6-8", holds: "C8-18 A6-8"},
+			{Write: amend, firstMade: 8, made: 12, shown: "B8-18 A6-8", holds: "B12-18 C8-12 A6-8"},
+		}, "Cedar A6-8, Cedar B8-18 in_doubt, Cedar C8-18 shown_then_lost"},
+		"one in the dark may not know of a new incident": {[]logged{
+			booked, {Write: moveTo("Pine"), by: "hq", made: 7, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(7)},
+			{Write: handTo("h7"), by: "hq", site: "camp", made: 9, committed: 20, shown: "A6-18", holds: "A6-18", incident: "Pine", owner: "h7", labelsFrom: oClock(9)},
+			{Write: seen, by: "h7", owner: "h7", shown: "A6-18", made: 9, committed: 20},
+		}, "Cedar A6-7, Cedar A6-7 h7 shown_then_lost, Pine A7-9 in_doubt, Pine A7-9 h7 shown_then_lost, Pine A9-18 taken_unseen, Pine A9-18 h7 in_doubt"},
+		"and may pass on a thief's": {[]logged{
+			booked, {Write: moveTo("Pine"), made: 9, committed: 20, shown: "A6-18", outcome: client.Rejected, denied: client.DeniedToken},
+			{Write: handTo("h7"), by: "hq", site: "camp", made: 9, committed: 20, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(9)},
+		}, "Cedar A6-9, Cedar A9-18 taken_unseen, Cedar A9-18 h7 in_doubt"},
+		"a dispatcher's retry can be read after the crew's later word": {[]logged{
+			booked, {Write: withID("hq:1", moveTo("Pine")), by: "hq", site: "ridge", made: 7, committed: 20, shown: "A6-18", outcome: client.Rejected},
+			{Write: moveTo("Oak"), made: 9, committed: 20, shown: "A6-18", holds: "A6-18", incident: "Oak", labelsFrom: oClock(9)},
+			{Write: withID("hq:1", moveTo("Pine")), by: "hq", site: "camp", firstMade: 7, made: 12, committed: 20, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-7, Cedar A7-9 in_doubt, Oak A9-12, Oak A12-18 in_doubt"},
+		"a pending book that is lost lists its fallback": {[]logged{{
+			Write: client.Write{Book: &client.Book{Incident: "Cedar", Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
+			made:  1, committed: 20, answer: client.Pending, outcome: client.Rejected,
+		}}, "Cedar A6-9 shown_then_lost, Cedar B6-9 shown_then_lost"},
 		"the crew may have read a carried loss at the office": {[]logged{
 			{Write: book, made: 1, committed: 8, shown: "A6-18", outcome: client.Rejected}, {Write: seen, made: 15},
 		}, "Cedar A6-8, Cedar A8-15 in_doubt"},

@@ -214,7 +214,7 @@ func (t *Sheet) takeAnswers(e *client.Entry, conditional bool) {
 		if conditional && result.Outcome == client.Rejected {
 			w.countFrom = never // its crew can't act on it without an answer
 		}
-		b.takePending(w, append(firstChoices(needs), uncut(result.Slots, needs)...), result)
+		b.takePending(w, append(askedFor(needs, result), uncut(result.Slots, needs)...), result)
 	default:
 		b.add(w.givingNothing(shown.Outcome))
 	}
@@ -224,7 +224,7 @@ func (t *Sheet) takeAnswers(e *client.Entry, conditional bool) {
 	} else if e.Answered != nil {
 		b.add(again.givingNothing(e.Answered.Outcome))
 		if again.countFrom = never; e.Answered.Outcome == client.Pending && !w.granted { // the crew may never have heard the refusal
-			b.add(again.giving(firstChoices(needs), false))
+			b.add(again.giving(askedFor(needs, result), false))
 		}
 	}
 }
@@ -234,14 +234,17 @@ func wasAwaited(e *client.Entry) bool {
 	return e.CommittedAt.Sub(e.AcceptedAt) < time.Duration(e.WaitSeconds)*time.Second && e.WaitSeconds > 0
 }
 
-// firstChoices returns the slots that some needs ask for by name.
-func firstChoices(needs []client.Need) (slots []client.Slot) {
+// askedFor returns the slots that some needs ask for by name. Unless a result says which they came to, that includes their fallbacks.
+func askedFor(needs []client.Need, result client.Result) (slots []client.Slot) {
 	for _, n := range needs {
-		if n.Resource != "" {
-			slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
+		slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
+		for _, f := range n.Else {
+			if !isSuccess(result.Outcome) {
+				slots = append(slots, client.Slot{Resource: f.Resource, Start: n.Start, End: n.End})
+			}
 		}
 	}
-	return slots
+	return slices.DeleteFunc(slots, func(s client.Slot) bool { return s.Resource == "" })
 }
 
 // uncut returns, at their full length, the slots of some needs that a late commit has cut short. A tentative result may have had all that time.

@@ -33,6 +33,7 @@ type logged struct {
 	client.Write
 	by, site, booking string // if not those
 	made, committed   int
+	second            int // of the hours in which it was accepted and committed
 	firstMade         int // by its ticket
 	shownAt           int // likewise, for a release
 	shown, holds      string
@@ -58,6 +59,8 @@ func (l logged) entry(n int) *client.Entry {
 		Shown:  &client.Shown{Outcome: cmp.Or(l.answer, client.Applied), Slots: hours(l.shown)},
 		Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied, Cause: l.cause, Slots: hours(l.holds)},
 	}
+	past := time.Duration(l.second) * time.Second
+	e.AcceptedAt, e.CommittedAt = e.AcceptedAt.Add(past), e.CommittedAt.Add(past)
 	if l.by == "hq" {
 		by.Rights, e.Site = "dispatcher", cmp.Or(l.site, "office")
 	}
