@@ -18,6 +18,7 @@ type storiesCmd struct {
 	Fires   int    `default:"12" help:"Clusters to run at a time. Each plays up to 500 stories, and mostly waits for its clocks and links."`
 	Program string `type:"existingfile" placeholder:"FILE" help:"The emberline that serves and exports. Default: the one beside emberlab."`
 	Logs    string `type:"existingdir" placeholder:"DIR" help:"Save each cluster's log here, under its first seed."`
+	Plain   bool   `help:"Leave out carried files, lost disks, archives, revocations, urgent writes and hired units."`
 	Trace   bool   `help:"Tell each story that has a difference, hour by hour."`
 }
 
@@ -25,7 +26,7 @@ type storiesCmd struct {
 const seedsShown = 8
 
 func (c *storiesCmd) Run(ctx context.Context) error {
-	cfg := stories.Config{From: c.From, Count: c.Count, Fires: c.Fires, Program: c.Program, Logs: c.Logs}
+	cfg := stories.Config{From: c.From, Count: c.Count, Plain: c.Plain, Fires: c.Fires, Program: c.Program, Logs: c.Logs}
 	if c.Trace || c.Count == 1 {
 		cfg.Trace = os.Stdout
 	}
@@ -36,10 +37,7 @@ func (c *storiesCmd) Run(ctx context.Context) error {
 	}
 	seeds := map[string][]uint64{}
 	for _, d := range report.Differences {
-		class := "fault: " + string(d.Kind)
-		if d.Limit != "" {
-			class = "limit: " + string(d.Limit)
-		}
+		class := d.Class()
 		seeds[class] = slices.Compact(append(seeds[class], d.Seed))
 	}
 	for _, class := range slices.Sorted(maps.Keys(seeds)) {

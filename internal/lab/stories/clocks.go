@@ -68,7 +68,7 @@ func (f *fire) timeAt(ctx context.Context, p place) (hour int, err error) {
 		opts = append(opts, client.WaitCommitted(time.Minute))
 	}
 	c := f.admin(p)
-	need := client.Need{Resource: "none", Start: f.calendar.at(-horizon), End: f.calendar.at(horizon), Else: []client.Fallback{{Resource: p.String()}}}
+	need := client.Need{Resource: "none", Start: f.calendar.at(f.closed), End: f.calendar.at(horizon), Else: []client.Fallback{{Resource: p.String()}}}
 	booked, err := c.Submit(ctx, client.Write{Book: &client.Book{Needs: []client.Need{need}}}, opts...)
 	if err != nil {
 		return 0, err

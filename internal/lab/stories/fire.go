@@ -34,7 +34,9 @@ type fire struct {
 	urls      [places]string
 	stories   []*story
 
+	dir    string
 	hour   int
+	closed int // the hour before which an archive has closed the time, or -horizon
 	dark   [places]bool
 	clocks [places]time.Duration // how far each has been set ahead of the machine's
 	heals  int
@@ -60,10 +62,13 @@ func play(ctx context.Context, cfg Config, from, to uint64) (played []*record, e
 	defer func() { err = errors.Join(err, lab.Down()) }()
 	f := &fire{
 		calendar: calendar{time.Now().UTC().Truncate(time.Hour).Add(time.Hour)},
-		weather:  drawWeather(from / storiesPerFire), lab: lab, http: &http.Client{Transport: client.NewTransport()},
+		weather:  drawWeather(from / storiesPerFire), lab: lab, dir: dir, closed: -horizon, http: &http.Client{Transport: client.NewTransport()},
 	}
 	defer f.http.CloseIdleConnections()
-	if err := f.prepare(ctx, dir, from, to); err != nil {
+	if !cfg.Plain {
+		f.weather.addMishaps(from / storiesPerFire)
+	}
+	if err := f.prepare(ctx, cfg.Plain, from, to); err != nil {
 		return nil, err
 	}
 	for f.hour = range hours + 1 {
@@ -79,18 +84,18 @@ func play(ctx context.Context, cfg Config, from, to uint64) (played []*record, e
 			return nil, err
 		}
 	}
-	return played, f.exportHours(ctx, dir)
+	return played, f.exportHours(ctx, hours, func(h *hourRecord, r row) { h.sheet = append(h.sheet, r) })
 }
 
 // prepare adds the laptop, the people and the fleet.
-func (f *fire) prepare(ctx context.Context, dir string, from, to uint64) (err error) {
+func (f *fire) prepare(ctx context.Context, plain bool, from, to uint64) (err error) {
 	if _, err := f.lab.AddLaptop(ctx, siteNames[ridge]); err != nil {
 		return err
 	}
 	for p, r := range f.lab.Replicas() {
 		f.urls[p] = r.URL
 	}
-	if f.authority, err = trust.LoadAuthority(filepath.Join(dir, "authority")); err != nil {
+	if f.authority, err = trust.LoadAuthority(filepath.Join(f.dir, "authority")); err != nil {
 		return err
 	}
 	fleet, held := slices.Clone(placeNames[:]), []string(nil) // each place has a unit for timeAt
@@ -98,12 +103,19 @@ func (f *fire) prepare(ctx context.Context, dir string, from, to uint64) (err er
 		s, err := newStory(f, seed)
 		if err != nil {
 			return err
+		} else if !plain {
+			s.addMishaps()
 		}
 		f.stories, fleet, held = append(f.stories, s), append(append(fleet, s.units...), s.heldUnit), append(held, s.heldUnit)
 	}
 	var writes []client.Write
 	for _, unit := range fleet {
-		writes = append(writes, client.Write{PutResource: &client.Resource{ID: unit, Kind: "tender", Lat: 44, Lon: -121.3, InService: true}})
+		if s := f.storyOf(unit); s == nil || unit != s.hired {
+			writes = append(writes, addUnit(unit))
+		}
+	}
+	if f.weather.closedAt(0) != 0 {
+		held = nil // an archive is refused for time in which a hold was in force
 	}
 	for units := range slices.Chunk(held, 250) {
 		writes = append(writes, client.Write{PutHold: &client.PutHold{ID: units[0], Site: siteNames[creek], Resources: units, Start: f.calendar.at(0), End: f.calendar.at(horizon), When: client.Always}})
@@ -121,9 +133,12 @@ func (f *fire) playHour(ctx context.Context) error {
 	if err := f.beginHour(ctx); err != nil {
 		return err
 	}
-	steps := []func(*story, context.Context) error{(*story).readChanges, (*story).act, (*story).retry, (*story).readChanges}
+	steps := []func(*story, context.Context) error{(*story).readChanges, (*story).steal, (*story).act, (*story).retry, (*story).readChanges}
 	if f.hour == hours {
 		steps = steps[:1]
+	}
+	if f.weather[f.hour].wiped {
+		steps = slices.Insert(steps, 0, (*story).resendDestroyed)
 	}
 	for _, step := range steps {
 		group, stepCtx := errgroup.WithContext(ctx)
@@ -170,10 +185,23 @@ func (f *fire) beginHour(ctx context.Context) error {
 	if now.woke != 0 || now.ahead != 0 {
 		time.Sleep(3 * time.Second) // for ridge to compare the clocks, which no answer shows; if that is too short, more hours are misdated
 	}
+	if now.closes != 0 {
+		if err := f.archive(ctx, now.closes); err != nil {
+			return err
+		}
+	}
 	for _, camp := range []place{ridge, creek} {
 		var err error
-		if f.dark[camp] && !now.dark[camp] {
+		returns := f.dark[camp] && !now.dark[camp]
+		switch {
+		case now.carried[camp]:
+			err = f.carry(ctx, camp)
+		case returns && camp == creek && now.wiped:
+			err = f.wipe(ctx, truth)
+		case returns:
 			err = f.lab.Heal(siteNames[camp])
+		}
+		if returns {
 			f.dark[camp], f.heals = false, f.heals+1
 		}
 		if err := errors.Join(err, f.settle(ctx)); err != nil {

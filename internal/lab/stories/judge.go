@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,13 @@ const (
 	Overpaid  Kind = "an hour is paid that nobody was given"
 	PaidTwice Kind = "an hour is paid twice"
 
+	// What is paid without a mark is what the crew went by, and is the only unit for that part of its request.
+	Silent       Kind = "an hour that the crew did not go by is paid without a mark"
+	SilentDouble Kind = "two bookings of a request are paid without a mark"
+
+	// A closed season's pay stays as it was.
+	Reopened Kind = "the pay of an hour has changed since its archive"
+
 	// A crew that still wants a unit has one, or is listed. If it has two, they are listed together.
 	Unlisted       Kind = "a request has no unit and is not listed"
 	UnlistedDouble Kind = "two bookings of a request are not listed together"
@@ -36,16 +44,32 @@ type Difference struct {
 	Kind  Kind
 	What  string
 	Limit Limit // empty for a fault
+	// Unmarked is set if the sheet gives nobody a reason to ask about that hour.
+	Unmarked bool
+}
+
+// IsFault reports whether no limit explains the difference, or it lacks a mark though the log has a trace of its cause.
+func (d Difference) IsFault() bool { return d.Limit == "" || d.Unmarked && d.Limit.leavesATrace() }
+
+// Class names the sort of difference, for a report.
+func (d Difference) Class() string {
+	class := "limit: "
+	if d.IsFault() {
+		class = "fault: "
+	}
+	return class + cmp.Or(string(d.Limit), string(d.Kind)) + when(d.Unmarked, ", without a mark")
 }
 
 func (r *record) judge() (found []Difference) {
 	for t := range r.hours {
 		report := func(kind Kind, l line) {
-			found = append(found, Difference{r.seed, t, kind, r.short(l.String()), r.limit(kind, l, t)})
+			found = append(found, Difference{r.seed, t, kind, r.short(l.String()), r.limit(kind, l, t), r.isUnmarked(kind, l, t)})
 		}
 		if t < hours {
 			r.judgeWorked(t, report)
 			r.judgePaid(t, report)
+			r.judgeMarks(t, report)
+			r.judgeClosed(t, report)
 		}
 		r.judgeRequest(t, report)
 	}
@@ -97,6 +121,61 @@ func (r *record) judgePaid(t int, report func(Kind, line)) {
 	}
 }
 
+// judgeMarks looks at each hour that is paid without a mark. A crew that has never been told of a booking may have it by radio.
+func (r *record) judgeMarks(t int, report func(Kind, line)) {
+	h := &r.hours[t]
+	silent := slices.DeleteFunc(slices.Clone(h.sheet), func(s row) bool { return s.mark != "" || !s.paid })
+	for i, p := range silent {
+		if r.wasTold(p.holder, t) && !slices.ContainsFunc(h.worked, func(l line) bool { return l == p.line || l == line{p.holder, p.unit, ""} }) {
+			report(Silent, p.line)
+		}
+		final := func(s row) bool { return slices.Contains(h.office, s.line) }
+		if slices.ContainsFunc(silent[:i], func(q row) bool {
+			return q.booking != p.booking && q.incident == p.incident && slices.Contains(r.bookings, p.booking) && slices.Contains(r.bookings, q.booking) && !(final(p) && final(q))
+		}) {
+			report(SilentDouble, p.line)
+		}
+	}
+}
+
+// wasTold reports whether a crew has had an answer or read a change of a booking by an hour. If all it has is a waiting change,
+// and it has since looked for the booking at a replica that has yet to get that, it knows no more than one that was never told.
+func (r *record) wasTold(who holder, t int) (told bool) {
+	logged := false
+	for _, e := range r.events {
+		if e.by != who.owner || e.booking() != who.booking || e.hour > t || e.lost {
+			continue
+		}
+		logged = logged || e.acknowledged || e.succeeded()
+		if e.change != nil {
+			told = logged || e.change.Kind != unlisted || len(e.change.Now) > 0
+		} else {
+			told = told || e.succeeded() || e.write.Book != nil
+		}
+	}
+	return told
+}
+
+// judgeClosed compares what an hour pays in the end with what it paid at its archive.
+func (r *record) judgeClosed(t int, report func(Kind, line)) {
+	h := &r.hours[t]
+	pays := func(sheet []row, l line) bool {
+		return slices.ContainsFunc(sheet, func(s row) bool { return s.paid && s.line == l })
+	}
+	for _, s := range slices.Concat(h.closed, h.sheet) {
+		if r.weather.closedAt(t) != 0 && s.paid && pays(h.closed, s.line) != pays(h.sheet, s.line) {
+			report(Reopened, s.line)
+		}
+	}
+}
+
+// isUnmarked reports whether the sheet has no mark for the booking of a difference in pay, or pays that very unit without one.
+func (r *record) isUnmarked(kind Kind, l line, t int) bool {
+	sheet := r.hours[t].sheet
+	return kind != Unlisted && kind != UnlistedDouble && (!slices.ContainsFunc(sheet, func(s row) bool { return s.booking == l.booking && s.mark != "" }) ||
+		slices.ContainsFunc(sheet, func(s row) bool { return s.holder == l.holder && s.unit == l.unit && s.mark == "" }))
+}
+
 // shown returns the units that the crew and the office each took a booking to have in an hour. It adds
 // those that a dispatcher was answered with in a camp that is still dark, since that is the office there.
 func (r *record) shown(who holder, t int) (views [][]string) {
@@ -110,7 +189,7 @@ func (r *record) shown(who holder, t int) (views [][]string) {
 		views = append(views, units)
 	}
 	for _, e := range r.events {
-		if e.byDispatcher() && e.booking() == who.booking && e.succeeded() && r.waits(e, t) {
+		if e.byDispatcher() && e.booking() == who.booking && e.succeeded() && r.isInTheDark(e, t) {
 			views = append(views, r.unitsIn(e.answer.Slots, t))
 		}
 	}
@@ -126,9 +205,9 @@ func (r *record) hasHeard(who holder, t int) bool {
 	for _, e := range r.events {
 		switch {
 		case e.hour > t || !e.names(who.booking):
-		case e.by == who.owner && e.acknowledged && t < r.weather.arrival(e.at, e.hour):
+		case e.by == who.owner && e.acknowledged && t < r.weather.linked(e.at, e.hour):
 			read = e
-		case e.by != who.owner && e.change == nil && e.answer.Outcome != "":
+		case e.by != who.owner && e.by != thiefName && e.change == nil && e.answer.Outcome != "":
 			others = append(others, e)
 		}
 	}
@@ -145,9 +224,14 @@ func (r *record) bookWaits(booking string, t int) bool {
 	return !slices.ContainsFunc(r.events, func(e *event) bool { return e.write.ID == booking && r.weather.arrival(e.at, e.hour) <= t })
 }
 
-// waits reports whether the event is a write that lies in a dark camp in an hour.
+// isInTheDark reports whether the event is a write whose camp has been dark from then until an hour.
+func (r *record) isInTheDark(e *event, t int) bool {
+	return e.change == nil && e.answer.Outcome != "" && e.hour <= t && t < r.weather.linked(e.at, e.hour)
+}
+
+// waits reports whether it is, and no file has taken it to the office.
 func (r *record) waits(e *event, t int) bool {
-	return e.change == nil && e.answer.Outcome != "" && e.hour <= t && t < r.weather.arrival(e.at, e.hour)
+	return r.isInTheDark(e, t) && t < r.weather.arrival(e.at, e.hour)
 }
 
 func (e *event) byDispatcher() bool { return strings.HasPrefix(e.by, dispatcherPrefix) }
@@ -201,6 +285,12 @@ func (r *record) tally(counts map[string]int) {
 		add("answers that are pending", e.answer.Outcome == client.Pending)
 		add("answers that are stale", e.stale)
 		add("answers that are covered", e.answer.CoveredBy != "")
+		add("urgent writes", e.urgent)
+		add("writes of a thief", e.by == thiefName)
+		add("writes that a revocation has overtaken", e.revoked && e.by != thiefName && e.change == nil)
+		add("writes that a lost disk has destroyed", e.destroyed && e.change == nil)
+		add("writes that a file has carried", r.isInTheDark(e, r.weather.arrival(e.at, e.hour)))
+		add("answers with a hired unit", slices.ContainsFunc(e.answer.Slots, func(s client.Slot) bool { return s.Resource[0] == 'H' }))
 		add("changes read", e.change != nil)
 	}
 	for t, h := range r.hours[:hours] {
@@ -211,6 +301,9 @@ func (r *record) tally(counts map[string]int) {
 		for _, s := range h.sheet {
 			worked := slices.ContainsFunc(h.worked, func(l line) bool { return l.holder == s.holder && l.unit == s.unit })
 			add("hours paid", s.paid)
+			add("hours paid with a mark", s.paid && s.mark != "")
+			add("hours paid with a mark that the crew worked just so", s.paid && s.mark != "" && slices.Contains(h.worked, s.line))
+			add("hours paid in a closed season", s.paid && r.weather.closedAt(t) != 0)
 			add("hours paid that the crew did not work", s.paid && !worked)
 			add("hours listed as lost that the crew worked", !s.paid && worked)
 			add("hours listed as lost that the crew did not work", !s.paid && !worked)

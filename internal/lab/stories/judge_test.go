@@ -13,10 +13,13 @@ var (
 	onA     = line{crew, "a", "F"}
 	onB     = line{crew, "b", "F"}
 	rivalsA = line{holder{"e52:1", "e52"}, "a", "R"}
+	rivalsB = line{rivalsA.holder, "b", "R"}
+	second  = line{holder{"e41:2", "e41"}, "b", "F"}
 )
 
-func paid(l line) row { return row{line: l, paid: true} }
-func lost(l line) row { return row{line: l} }
+func paid(l line) row   { return row{l, true, "in_doubt"} }
+func silent(l line) row { return row{l, true, ""} }
+func lost(l line) row   { return row{l, false, "shown_then_lost"} }
 
 // workedHour is a story whose crew works unit a in hour 1, while ridge is dark until hour 3.
 func workedHour(sheet ...row) *record {
@@ -57,6 +60,7 @@ func TestTheJudge(t *testing.T) {
 		limit Limit
 	}{
 		{name: "right", sheet: right},
+		{name: "and without a mark", sheet: []row{silent(onA)}},
 		{name: "left out", kinds: []Kind{Missing}},
 		{name: "under the relief", sheet: []row{lost(line{holder{crew.booking, "h7"}, "a", "F"})}, kinds: []Kind{OtherCrew}},
 		{name: "under another incident", sheet: []row{paid(line{crew, "a", "G"})}, kinds: []Kind{OtherIncident}},
@@ -105,6 +109,31 @@ func TestTheJudge(t *testing.T) {
 		{name: "a bare resend after another CLIENT's edit", also: func(r *record) { r.resendAfter("phone:1") }, kinds: []Kind{Missing}, limit: BareResend},
 		{name: "after its own", also: func(r *record) { r.resendAfter("e41:3") }, kinds: []Kind{Missing}},
 
+		{name: "another unit in silence", sheet: []row{silent(onB), lost(onA)}, also: func(r *record) { r.unheardOf(onB) }, kinds: []Kind{Silent}},
+		{name: "another incident in silence", sheet: []row{silent(line{crew, "a", "G"})}, also: func(r *record) { r.unheardOf(onA) }, kinds: []Kind{Silent}},
+		{name: "with a mark", sheet: []row{paid(onB), lost(onA)}, also: func(r *record) { r.unheardOf(onB) }},
+		{name: "a crew that was never told may have had it by radio", sheet: []row{silent(onA), silent(rivalsB)}, also: func(r *record) { r.hours[1].office = []line{rivalsB} }},
+		{name: "two bookings of the request in silence", sheet: []row{silent(onA), silent(second)}, also: func(r *record) { r.bookedTwice() }, kinds: []Kind{SilentDouble}},
+		{name: "unless both are final", sheet: []row{silent(onA), silent(second)}, also: func(r *record) { r.bookedTwice(); r.hours[1].office = []line{onA, second} }},
+
+		{name: "closed as it is", sheet: right, also: func(r *record) { r.closed(silent(onA)) }},
+		{name: "closed pay is gone", sheet: right, also: func(r *record) { r.closed(silent(onA), silent(rivalsB)) }, kinds: []Kind{Reopened}},
+		{name: "or is new", sheet: right, also: func(r *record) { r.closed() }, kinds: []Kind{Reopened}},
+		{name: "a write comes after the archive", sheet: []row{lost(onA)}, also: func(r *record) { r.closed(); r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Unpaid}, limit: Closed},
+		{name: "and must be listed", also: func(r *record) { r.closed(); r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Missing}},
+		{name: "one that came before it", sheet: []row{lost(onA)}, also: func(r *record) { r.closed(); r.amend("e41", office, "e41:2", client.Booked) }, kinds: []Kind{Unpaid}},
+		{name: "the crew's write is revoked", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Booked).revoked = true }, kinds: []Kind{Unpaid}, limit: Revoked},
+		{name: "a thief's excuses nothing", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(thiefName, ridge, "t:1", client.Booked).revoked = true }, kinds: []Kind{Unpaid}},
+		{name: "unless the crew has read there", sheet: []row{lost(onA)}, also: func(r *record) {
+			r.amend(thiefName, ridge, "t:1", client.Booked).revoked = true
+			r.read(false)
+		}, kinds: []Kind{Unpaid}, limit: Revoked},
+		{name: "a destroyed answer that its ticket brings back excuses nothing", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Booked).destroyed = true }, kinds: []Kind{Missing}},
+		{name: "one that no log has", also: func(r *record) {
+			e := r.amend("e41", ridge, "e41:2", client.Booked)
+			e.destroyed, e.lost = true, true
+		}, kinds: []Kind{Missing}, limit: Destroyed},
+
 		{name: "no unit", sheet: right, also: func(r *record) { r.hours[1].wanted = true }, kinds: []Kind{Unlisted}},
 		{name: "listed", sheet: right, also: func(r *record) { r.hours[1].wanted, r.hours[1].listed = true, true }},
 		{name: "the office can't know yet", sheet: right, also: func(r *record) { r.hours[1].wanted = true; r.amend("e41", ridge, "e41:2", client.Booked) }},
@@ -146,4 +175,26 @@ func (r *record) grantedAFirst() {
 func (r *record) changedUnheard() {
 	r.amend(dispatcherPrefix+"0", office, "hq:1", client.Booked)
 	r.amend("e41", ridge, "e41:2", client.Booked)
+}
+
+// unheardOf has the office show a line, of which the crew has yet to read.
+func (r *record) unheardOf(l line) {
+	r.hours[1].office, r.hours[1].unheard = []line{l}, []holder{crew}
+}
+
+func (r *record) bookedTwice() {
+	r.bookings, r.hours[1].worked = []string{crew.booking, second.booking}, []line{onA, second}
+}
+
+// closed has an archive close hour 1 as hour 2 begins, with some rows.
+func (r *record) closed(rows ...row) { r.weather[2].closes, r.hours[1].closed = 2, rows }
+
+func TestADifferenceAtALimitNeedsAMark(t *testing.T) {
+	for fault, sheet := range map[bool][]row{false: {paid(line{crew, "a", "G"})}, true: {silent(line{crew, "a", "G"})}} {
+		r := workedHour(sheet...)
+		r.amend("e41", ridge, "e41:2", client.Pending)
+		if found := r.judge(); len(found) == 0 || found[0].Limit != PendingRead || found[0].IsFault() != fault {
+			t.Errorf("got %+v, want a difference after pending whose being a fault is %v", found, fault)
+		}
+	}
 }

@@ -107,9 +107,9 @@ func (f *fire) saveLog(ctx context.Context, path string) error {
 	return os.WriteFile(path, lines.Bytes(), 0o644)
 }
 
-// exportHours runs the export, and gives each story its rows.
-func (f *fire) exportHours(ctx context.Context, dir string) error {
-	export := exec.CommandContext(ctx, f.lab.Binary(), "export", "--format", "hours", "--home", filepath.Join(dir, "home"), "--url", f.urls[office])
+// exportHours runs the export, and gives each story its rows of the hours before one.
+func (f *fire) exportHours(ctx context.Context, before int, give func(*hourRecord, row)) error {
+	export := exec.CommandContext(ctx, f.lab.Binary(), "export", "--format", "hours", "--home", filepath.Join(f.dir, "home"), "--url", f.urls[office])
 	var warnings bytes.Buffer
 	export.Env, export.Stderr = append(os.Environ(), "EMBERLINE_TOKEN="+f.lab.Token, "TZ=UTC"), &warnings
 	out, err := export.Output()
@@ -134,9 +134,9 @@ func (f *fire) exportHours(ctx context.Context, dir string) error {
 		if length, err := strconv.ParseFloat(cell["hours"]+cell["lost_hours"], 64); err != nil || math.Abs(length-end.Sub(start).Hours()) > .01 {
 			return fmt.Errorf("the hours of a row are not its length: %q", cells)
 		}
-		for t := max(f.calendar.hourOf(start), 0); t < min(f.calendar.hourOf(end), hours); t++ {
-			l := line{holder{cell["booking"], cell["owner"]}, cell["resource"], cell["incident"]}
-			s.hours[t].sheet = append(s.hours[t].sheet, row{l, cell["hours"] != "", cell["mark"]})
+		for t := max(f.calendar.hourOf(start), 0); t < min(f.calendar.hourOf(end), before); t++ {
+			l := line{holder{cell["booking"], cell["owner"]}, strings.ToLower(cell["resource"]), cell["incident"]}
+			give(&s.hours[t], row{l, cell["hours"] != "", cell["mark"]})
 		}
 	}
 	return nil

@@ -44,6 +44,9 @@ type belief struct {
 	incident string
 }
 
+// unlisted is the kind of a change that a crew has learnt of by reading the booking.
+const unlisted = "unlisted"
+
 // An outlook changes whenever a crew may have news.
 type outlook struct {
 	at            place
@@ -58,6 +61,9 @@ func (p *person) newID() string {
 // send sends one copy of a write from where the person is, and records it. If the person is strict, a replica that is behind answers pending.
 func (s *story) send(ctx context.Context, p *person, e *event, strict bool, opts ...client.Option) error {
 	e.hour, e.by, e.at = s.hour, p.name, p.at
+	if err := s.hire(ctx, e); err != nil {
+		return err
+	}
 	session := p.session
 	if e.bare {
 		session = ""
@@ -66,7 +72,7 @@ func (s *story) send(ctx context.Context, p *person, e *event, strict bool, opts
 	if !strict {
 		c = c.AllowStale(func() { e.stale = true })
 	}
-	answer, err := c.Submit(ctx, e.sent, opts...)
+	answer, err := c.Submit(ctx, e.sent, append(e.options(), opts...)...)
 	if err != nil && !errors.Is(err, client.ErrDenied) {
 		return err
 	}
@@ -82,7 +88,7 @@ func (s *story) send(ctx context.Context, p *person, e *event, strict bool, opts
 	if e.first == nil {
 		e.before = p.beliefs[e.booking()]
 	}
-	if s.events = append(s.events, e); p != s.dispatcher && !e.lost && !s.isOutdated(e) {
+	if s.events = append(s.events, e); p != s.dispatcher && !e.lost && !e.unheeded && !s.isOutdated(e) {
 		s.heed(p, e)
 	}
 	return nil
@@ -201,7 +207,7 @@ func (s *story) readChangesOf(ctx context.Context, p *person, acknowledge bool) 
 			if b.Owner != p.name {
 				b.Slots, b.Incident = nil, p.beliefs[id].incident
 			}
-			news = append(news, client.Change{Booking: id, Kind: "unlisted", State: b.State, Now: b.Slots, Incident: b.Incident})
+			news = append(news, client.Change{Booking: id, Kind: unlisted, State: b.State, Now: b.Slots, Incident: b.Incident})
 		}
 	}
 	for _, change := range news {

@@ -30,7 +30,7 @@ func TestStoriesThatOnceHadAFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, err := Run(t.Context(), Config{From: c.seed, Count: 1, Program: binary})
+			report, err := Run(t.Context(), Config{From: c.seed, Count: 1, Plain: true, Program: binary})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -3,6 +3,7 @@ package stories
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"emberline/client"
 )
@@ -10,10 +11,11 @@ import (
 // A record is all that the judge knows of a story.
 type record struct {
 	calendar
-	seed    uint64
-	weather *weather
-	events  []*event
-	hours   [hours + 1]hourRecord
+	seed     uint64
+	weather  *weather
+	bookings []string // the books of the request
+	events   []*event
+	hours    [hours + 1]hourRecord
 }
 
 // An hourRecord says how things stood once everybody had acted and read.
@@ -22,6 +24,7 @@ type hourRecord struct {
 	unheard []holder // the office has a change for them that they have not read
 	office  []line   // what the office showed as final
 	sheet   []row    // what the export says in the end
+	closed  []row    // what it said at the archive, if one has closed this hour
 
 	wanted  bool             // the request is for time that is still to come, by everybody's last word
 	active  []client.Booking // those of the request at the office that have time to come
@@ -59,6 +62,11 @@ type event struct {
 	first  *event // if it is a retry
 	before belief // what its author went by until it made the first copy
 	bare   bool   // it is a retry with neither a ticket nor a session
+	urgent bool
+
+	revoked   bool // its token was revoked before it reached the office
+	destroyed bool // it went with its replica's disk
+	unheeded  bool // its author's client has sent it again by itself
 
 	change       *client.Change
 	acknowledged bool
@@ -94,6 +102,13 @@ func (e *event) needs() []client.Need {
 	return nil
 }
 
+func (e *event) options() (opts []client.Option) {
+	if e.original().urgent {
+		opts = append(opts, client.Urgent())
+	}
+	return opts
+}
+
 func (e *event) rewrites() bool { return e.write.Amend != nil && e.write.Amend.Rewrite }
 
 func (e *event) succeeded() bool {
@@ -107,7 +122,7 @@ func (e *event) original() *event { return cmp.Or(e.first, e) }
 func (c calendar) unitsIn(slots []client.Slot, hour int) (units []string) {
 	for _, s := range slots {
 		if c.hourOf(s.Start) <= hour && hour < c.hourOf(s.End) {
-			units = append(units, s.Resource)
+			units = append(units, strings.ToLower(s.Resource))
 		}
 	}
 	return units

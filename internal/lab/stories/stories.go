@@ -25,6 +25,7 @@ const storiesPerFire = 500
 type Config struct {
 	From, Count uint64
 	Program     string    // the emberline that serves and exports; empty as in cluster.Spec
+	Plain       bool      // leave the mishaps out
 	Fires       int       // clusters that run at a time
 	Logs        string    // if set, a folder for the log of each fire
 	Trace       io.Writer // if set, it gets an account of each story that has a difference, or of the only one
@@ -37,9 +38,9 @@ type Report struct {
 	Tally       map[string]int // what happened, and how much was checked
 }
 
-// Faults returns the differences that no limit explains.
+// Faults returns the differences that no limit explains, or that have no mark.
 func (r *Report) Faults() []Difference {
-	return slices.DeleteFunc(slices.Clone(r.Differences), func(d Difference) bool { return d.Limit != "" })
+	return slices.DeleteFunc(slices.Clone(r.Differences), func(d Difference) bool { return !d.IsFault() })
 }
 
 // Run plays and judges the stories. A fire that goes wrong gives an error, and the report lacks only its stories.

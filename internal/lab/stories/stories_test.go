@@ -27,6 +27,7 @@ func TestStoriesDifferOnlyAtTheLimits(t *testing.T) {
 	for _, what := range []string{
 		"writes at a laptop whose clock is wrong", "retries", "answers that are pending", "answers that are covered", "hours worked with all news heard",
 		"hours listed as lost that the crew worked", "hours in which a wanted request has no unit", "hours in which a request has two bookings",
+		"urgent writes", "writes of a thief", "answers with a hired unit",
 	} {
 		if report.Tally[what] == 0 {
 			t.Errorf("the stories have no %s", what)

@@ -15,6 +15,7 @@ import (
 type story struct {
 	*fire
 	record
+	mishaps
 	dice *rand.Rand
 
 	first, relief, rival, dispatcher *person
@@ -24,9 +25,8 @@ type story struct {
 	dispatches, clashes, pends, retries, asksAgain bool
 	begins, size                                   int // the hour of the first book, and its number of units
 
-	number     string   // of the request; if the first book gave none, its id
-	incident   string   // the last that a crew has named
-	bookings   []string // the books of the request
+	number     string // of the request; if the first book gave none, its id
+	incident   string // the last that a crew has named
 	handedOver bool
 	// wish is the time for which the first crew wants a unit, and leave is what others have left of that.
 	// An edit only ever narrows them, so they hold in whichever order the edits arrive.
@@ -37,7 +37,7 @@ type story struct {
 type span struct{ start, end int }
 
 func newStory(f *fire, seed uint64) (*story, error) {
-	s := &story{fire: f, record: record{calendar: f.calendar, seed: seed, weather: &f.weather}, dice: rand.New(rand.NewPCG(seed, 2)), incident: "F", leave: span{0, horizon}}
+	s := &story{fire: f, record: record{calendar: f.calendar, seed: seed, weather: &f.weather}, mishaps: mishaps{stolenAt: -1}, dice: rand.New(rand.NewPCG(seed, 2)), incident: "F", leave: span{0, horizon}}
 	for _, letter := range "abc" {
 		s.units = append(s.units, fmt.Sprintf("%c-%d", letter, seed))
 	}
@@ -238,7 +238,13 @@ func (s *story) write(ctx context.Context, p *person, w client.Write) error {
 		}
 		s.noteEdit(p, e)
 	}
+	e.urgent = s.isUrgent(e.sent)
 	return s.send(ctx, p, e, s.strict(p, e))
+}
+
+func (s *story) person(name string) *person {
+	people := append(s.crews(), s.dispatcher)
+	return people[slices.IndexFunc(people, func(p *person) bool { return p.name == name })]
 }
 
 func (s *story) strict(p *person, e *event) bool {
@@ -272,8 +278,7 @@ func (s *story) retry(ctx context.Context) error {
 		return nil
 	}
 	e := s.events[len(s.events)-1]
-	people := append(s.crews(), s.dispatcher)
-	p := people[slices.IndexFunc(people, func(p *person) bool { return p.name == e.by })]
+	p := s.person(e.by)
 	var opts []client.Option
 	if p.at = pick(s, p.at, s.somewhere(), s.somewhere()); p.at != e.at {
 		opts = append(opts, client.SentBefore())

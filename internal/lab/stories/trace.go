@@ -15,11 +15,11 @@ func (r *record) trace(w io.Writer, found []Difference) {
 	var out strings.Builder
 	for t, h := range r.hours {
 		now := r.weather[t]
-		fmt.Fprintf(&out, "hour %d%s%s%s%s\n", t, when(now.dark[ridge], ", ridge dark"), when(now.dark[creek], ", creek dark"),
-			when(now.ahead != 0, fmt.Sprintf(", laptop %+d h", now.ahead)), when(now.misdated, ", ridge goes by the laptop"))
+		fmt.Fprintf(&out, "hour %d%s%s%s%s%s\n", t, when(now.dark[ridge], ", ridge dark"), when(now.dark[creek], ", creek dark"),
+			when(now.ahead != 0, fmt.Sprintf(", laptop %+d h", now.ahead)), when(now.misdated, ", ridge goes by the laptop"), now.mishaps())
 		for _, e := range r.events {
 			if e.hour == t {
-				fmt.Fprintf(&out, "    %s at %v %s\n", e.by, e.at, r.describe(e))
+				fmt.Fprintf(&out, "    %s at %v %s%s%s\n", e.by, e.at, r.describe(e), when(e.revoked, " (revoked)"), when(e.destroyed, " (destroyed)"))
 			}
 		}
 		var sheet []string
@@ -31,18 +31,23 @@ func (r *record) trace(w io.Writer, found []Difference) {
 		}
 		for _, d := range found {
 			if d.Hour == t {
-				fmt.Fprintf(&out, "        %s: %s: %s\n", cmp.Or(string(d.Limit), "FAULT"), d.Kind, d.What)
+				fmt.Fprintf(&out, "        %s: %s: %s\n", when(d.IsFault(), "FAULT ")+string(d.Limit)+when(d.Unmarked, " (no mark)"), d.Kind, d.What)
 			}
 		}
 	}
 	fmt.Fprintf(w, "story %d\n%s\n", r.seed, r.short(out.String()))
 }
 
+func (c conditions) mishaps() string {
+	return when(c.closes != 0, fmt.Sprint(", archive before ", c.closes)) + when(c.carried[ridge], ", a file from ridge") +
+		when(c.carried[creek], ", a file from creek") + when(c.wiped, ", creek wiped")
+}
+
 func (r *record) describe(e *event) string {
 	if c := e.change; c != nil {
 		return fmt.Sprintf("reads %s%s %s %s %s: now %s %s", when(e.acknowledged, "and acknowledges "), c.Booking, c.State, c.Kind, c.Cause, r.slots(c.Now), c.Incident)
 	}
-	words := []string{when(e.first != nil, "again"), when(e.bare, "bare"), when(e.sent.Ticket != "", "with ticket"), when(e.sent.Plan != nil, "in a plan"), e.write.ID}
+	words := []string{when(e.first != nil, "again"), when(e.bare, "bare"), when(e.urgent, "urgent"), when(e.sent.Ticket != "", "with ticket"), when(e.sent.Plan != nil, "in a plan"), e.write.ID}
 	switch w := e.write; {
 	case w.Book != nil:
 		words = append(words, "book", when(w.Book.For != "", "for "+w.Book.For), w.Book.Incident, when(w.Book.Request != "", "request "+w.Book.Request),

@@ -1,6 +1,9 @@
 package stories
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // hours is the length of a story. In the hour after that, all camps are in touch and nobody acts.
 const hours = 10
@@ -39,6 +42,11 @@ type conditions struct {
 	woke, ahead int
 	// misdated is set during the hour, if ridge is seen to go by the laptop's clock.
 	misdated bool
+
+	// These happen as the hour begins.
+	closes  int          // unless it is zero, an archive closes the hours before this one
+	carried [places]bool // a file takes a dark camp's writes to the office
+	wiped   bool         // creek loses its disk, and returns
 }
 
 // mayMisdate reports whether the laptop is fast in the dark. To a replica, the leap between two hours looks like a power cut.
@@ -84,13 +92,26 @@ func drawWeather(fire uint64) (w weather) {
 
 // arrival returns the hour in which the office gets what a place has accepted in hour t.
 func (w *weather) arrival(at place, t int) int {
+	for since := t; w[t].dark[at.site()] && (t == since || !w[t].carried[at.site()]); {
+		t++
+	}
+	return t
+}
+
+// linked returns the first hour from t on in which a place is in touch.
+func (w *weather) linked(at place, t int) int {
 	for w[t].dark[at.site()] {
 		t++
 	}
 	return t
 }
 
+// closedAt returns the hour at whose start an archive has closed hour t, or zero.
+func (w *weather) closedAt(t int) int {
+	return max(slices.IndexFunc(w[:], func(c conditions) bool { return c.closes > t }), 0)
+}
+
 // reaches reports whether what one place has accepted in an hour is at another place by a later hour.
 func (w *weather) reaches(from place, t int, to place, by int) bool {
-	return from.site() == to.site() || w.arrival(to, w.arrival(from, t)) <= by
+	return from.site() == to.site() || w.linked(to, w.arrival(from, t)) <= by
 }
