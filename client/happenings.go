@@ -12,7 +12,7 @@ type Happening struct {
 	At       time.Time `json:"at" doc:"When it became final. While it is tentative: when it was accepted."`
 	State    State     `json:"state" enum:"tentative,committed"`
 	Commit   uint64    `json:"commit,omitzero"`
-	What     string    `json:"what" enum:"booked,amended,cancelled,diverted,refused" doc:"A release is amended, or cancelled if it leaves nothing. A book that was lost is refused."`
+	What     string    `json:"what" enum:"booked,amended,cancelled,diverted,refused,withdrawn" doc:"A release is amended, or cancelled if it leaves nothing. A book that was lost is refused. A request that had no unit can be withdrawn."`
 	Booking  string    `json:"booking"`
 	Write    string    `json:"write" doc:"The id of the write, or of the step of its plan."`
 	By       string    `json:"by" doc:"Who made that write."`
@@ -27,7 +27,11 @@ type Happening struct {
 	Note     string    `json:"note,omitzero" doc:"The note that the write gave its own booking."`
 	Reason   string    `json:"reason,omitzero" doc:"The write's own note, such as why it cancels. Once it is final, only a voter is sure to have that."`
 	Override string    `json:"override,omitzero" doc:"Why the write set the duty limits aside. It is known where reason is."`
-	Rewrite  bool      `json:"rewrite,omitzero" doc:"The write also corrects time that is over, so a cancel erases it. It is known where reason is."`
+	Rewrite  bool      `json:"rewrite,omitzero" doc:"The write has corrected time that was over, as one with rewrite or a release with an earlier at does. A cancel then erases it. It is known where reason is."`
+
+	WasOwner    *string `json:"was_owner,omitzero" doc:"The booking's owner before, if that was another."`
+	WasCrew     *string `json:"was_crew,omitzero" doc:"Likewise. It may be empty."`
+	WasIncident *string `json:"was_incident,omitzero" doc:"Likewise."`
 }
 
 // HappeningsPage is a part of what has happened since some time. The last page also has all that is still tentative.

@@ -69,6 +69,12 @@ func (c *Client) Offers(ctx context.Context, t OfferTerms, opts ...Option) (Offe
 	return call[Offers](ctx, c, r)
 }
 
+// DryRun returns what a batch of books would be answered now, and stores nothing.
+func (c *Client) DryRun(ctx context.Context, books []Write, opts ...Option) ([]Result, error) {
+	answer, err := post[Results](ctx, c, "/v1/dry-run", &Batch{Writes: books}, opts)
+	return answer.Results, err
+}
+
 // fillBatchMax keeps a batch of offers within the 1 MiB that proxies commonly allow.
 const fillBatchMax = 100
 

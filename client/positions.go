@@ -46,6 +46,7 @@ type Mapped struct {
 	Kind       string            `json:"kind"`
 	Tags       []string          `json:"tags"`
 	InService  bool              `json:"in_service" doc:"Just now, so it is also false during a service window."`
+	OutUntil   time.Time         `json:"out_until,omitzero" doc:"The end of that window, unless the unit is out of service for good."`
 	SeenAt     time.Time         `json:"seen_at,omitzero" doc:"When it was seen at this point, if that is known."`
 	Attributes map[string]string `json:"attributes,omitzero"`
 

@@ -23,7 +23,7 @@ type bookCmd struct {
 	Incident  string   `help:"Which fire it is for."`
 	Request   string   `env:"-" unshared:"" placeholder:"NUMBER" help:"Its number within the incident, such as E-7. One request gets only one booking."`
 	Note      string   `help:"Anything else."`
-	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace. With ID/VERSION, only that version of the booking."`
 	InsteadOf string   `env:"-" xor:"series" placeholder:"ID" predictor:"booking" help:"A booking that is to hold this from now on, if it can be had. It keeps its id, owner, labels and request. With --divert, or for another request or incident, a new booking takes its place."`
 	repeatFlags
 	writeFlags
@@ -63,7 +63,10 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 				return err
 			}
 		}
-		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Divert: c.Divert, Override: c.Override}
+		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Override: c.Override}
+		if err := d.divert(ctx, book, c.Divert); err != nil {
+			return err
+		}
 		book.Keep, book.HoldFirst = c.wishes()
 		if n := len(d.profile.Writes); n > 0 && c.ID == "" && (d.profile.Writes[n-1].Books || d.profile.Writes[n-1].Plans) && d.profile.Writes[n-1].Unanswered {
 			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)

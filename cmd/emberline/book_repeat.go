@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
@@ -70,7 +71,7 @@ func shiftRequest(book client.Book, user string) string {
 		return ""
 	}
 	fmt.Fprintln(sum, fold.Key(need.Resource), need.Start.Unix(), need.End.Unix(), cmp.Or(fold.Key(book.Crew), book.For, user))
-	return fmt.Sprintf("shift:%x", sum.Sum64())
+	return fmt.Sprintf("%s%x", booking.ShiftPrefix, sum.Sum64())
 }
 
 func needInWords(n client.Need) string {

@@ -23,7 +23,7 @@ func (c *unfilledCmd) listDoubles(ctx context.Context, d *desk, filter client.Un
 		return c.print(d, []client.Double{}, []string{"No request has more than one unit."})
 	}
 	if !c.Doubles {
-		fmt.Println("\nThese requests may have more than one unit. To free one that is spare: emberline cancel BOOKING")
+		fmt.Println("\nThese requests may have more than one unit. To free one that is spare: emberline cancel BOOKING --keeping OTHER")
 	}
 	rows := [][]string{{"REQUEST", "INCIDENT", "HAS", "STATE", "OWNER", "CREW", "BOOKING"}}
 	for _, double := range doubles {

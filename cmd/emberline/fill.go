@@ -18,13 +18,13 @@ import (
 
 type fillCmd struct {
 	Request   string   `arg:"" optional:"" help:"The request's number or its booking, as \"emberline unfilled\" lists them."`
-	Resources []string `arg:"" optional:"" predictor:"resource" help:"A unit for each of its needs. Default: the one that it wanted, or else the nearest like it."`
+	Resources []string `arg:"" optional:"" predictor:"resource" help:"A unit for each of its needs that are still to come. Default: the one that it wanted, or else the nearest like it."`
 	All       bool     `env:"-" help:"Fill every request that the other flags select, and that can be filled."`
 	DryRun    bool     `env:"-" help:"Only show what each request would get."`
 	Gaps      bool     `env:"-" help:"Give a crew most of the unit that it wanted, even if nothing can fill the gap. The gap is then no longer listed."`
 	Kind      string   `env:"-" help:"Only the requests for this kind of unit."`
 	Note      string   `env:"-" help:"A note for the booking."`
-	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace. With ID/VERSION, only that version of the booking."`
 	overrideFlag
 	labelFlags
 	reachFlag
@@ -36,7 +36,7 @@ func (*fillCmd) Help() string {
 
 Each request gets the unit that it wanted, or else the nearest that is as capable. Urgent requests choose first, then those of a higher priority, and then the soonest. If a long booking has lost only a little of its time, it keeps the rest, and another unit fills the gap.
 
-Repeating the command is harmless. If somebody fills the same request elsewhere, the later booking is rejected as filled.`
+Repeating the command is harmless. If somebody fills the same request elsewhere, the later booking is rejected as filled. If the request is withdrawn meanwhile, or gets other hours, it is rejected as changed.`
 }
 
 func (c *fillCmd) check() error {
@@ -88,11 +88,10 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	}
 	o := all.Offers[0]
 	switch {
-	case len(c.Resources) > 0 && len(c.Resources) != len(o.Needs):
-		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(o.Needs), o.Request))
 	case len(c.Resources) > 0 || len(c.Divert) > 0 || c.Override != "":
-		c.warnOfOtherKinds(ctx, d, o.Unfilled)
-		o.Book = c.bookAsNamed(d, o.Unfilled)
+		if o.Book, err = c.bookAsNamed(ctx, d, o.Unfilled); err != nil {
+			return nil, err
+		}
 	case o.Divert != nil:
 		return nil, exitError{exitRejected, errors.New(phrase.Plain("it gets " + offerWords(o)))}
 	case o.Book == nil && o.Cause == client.OverLimit:
@@ -105,7 +104,7 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	if len(o.MayBeFilledBy) > 0 {
 		fmt.Fprintf(os.Stderr, "%s %s. Cancel one of the two if the crew needs only one unit.\n", phrase.Plain(o.Request), phrase.Plain(mayBeFilled(o.Unfilled)))
 	}
-	o.Book.Keep, o.Book.Note, o.Book.Divert, c.Urgent = nil, c.Note, c.Divert, c.Urgent || o.Urgent // the client sets keep
+	o.Book.Keep, o.Book.Note, c.Urgent = nil, c.Note, c.Urgent || o.Urgent // the client sets keep
 	return o.Book, nil
 }
 
@@ -130,8 +129,18 @@ func (c *fillCmd) warnOfOtherKinds(ctx context.Context, d *desk, u client.Unfill
 }
 
 // bookAsNamed asks for the units that the user has named, or else for the request's own.
-func (c *fillCmd) bookAsNamed(d *desk, u client.Unfilled) *client.Book {
+func (c *fillCmd) bookAsNamed(ctx context.Context, d *desk, u client.Unfilled) (*client.Book, error) {
 	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Override: c.Override}
+	if d.hasMends(ctx) {
+		book.IfUnfilled = u.Listed()
+	}
+	if len(c.Resources) != len(u.Needs) {
+		u.Needs = slices.DeleteFunc(slices.Clone(u.Needs), func(n client.Need) bool { return !n.End.After(d.reading.Now) })
+	}
+	if len(c.Resources) > 0 && len(c.Resources) != len(u.Needs) {
+		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s that are still to come, or none", len(u.Needs), u.Request))
+	}
+	c.warnOfOtherKinds(ctx, d, u)
 	if d.isAnothers(u.Owner) {
 		book.For = u.Owner
 	}
@@ -143,7 +152,7 @@ func (c *fillCmd) bookAsNamed(d *desk, u client.Unfilled) *client.Book {
 			book.Needs = append(book.Needs, n)
 		}
 	}
-	return book
+	return book, d.divert(ctx, book, c.Divert)
 }
 
 func (c *fillCmd) fillAll(ctx context.Context, d *desk) error {
@@ -152,6 +161,8 @@ func (c *fillCmd) fillAll(ctx context.Context, d *desk) error {
 		return err
 	} else if all.More {
 		fmt.Fprintf(os.Stderr, "Only the first %d requests were looked at. Choose an incident for the rest.\n", len(all.Offers))
+	} else if len(all.Offers) == 0 {
+		d.warnOfUnknownIncident(ctx, c.Incident)
 	}
 	if c.DryRun {
 		summary := []string{fmt.Sprintf("%d of %d requests can be filled. Nothing was booked.", all.Fillable, len(all.Offers))}
@@ -167,6 +178,9 @@ func (c *fillCmd) fillAll(ctx context.Context, d *desk) error {
 		return err
 	} else if err != nil {
 		return despite(err, fmt.Sprintf("%d of %d books are known to be stored, and more may be. Repeating the command is harmless.", len(results), all.Fillable))
+	}
+	if !c.JSON {
+		defer tellWarnings(results...)
 	}
 	if deadline := time.Now().Add(c.Timeout); c.Wait {
 		results, err = readEach(ctx, "Waiting for the final results", results, func(ctx context.Context, r client.Result) (client.Result, error) {
@@ -189,6 +203,9 @@ func (c *fillCmd) report(d *desk, all client.Offers, results []client.Result) er
 	summary := fmt.Sprintf("Filled %d of %d requests.", booked, len(all.Offers))
 	if others := count(func(r client.Result) bool { return r.Cause == client.Filled }); others > 0 {
 		summary += fmt.Sprintf(" %d had been filled meanwhile.", others)
+	}
+	if changed := count(func(r client.Result) bool { return r.Cause == client.Changed }); changed > 0 {
+		summary += fmt.Sprintf(" %d had been withdrawn or changed meanwhile.", changed)
 	}
 	if tentative > 0 {
 		summary += fmt.Sprintf(" %d books are TENTATIVE, and `emberline unfilled` lists any that are lost.", tentative)
@@ -277,7 +294,7 @@ func diversionWords(o client.Offer) string {
 		units = append(units, shellWord(u.Resource))
 	}
 	for _, b := range o.Divert.Bookings {
-		losers, flags = append(losers, fmt.Sprintf("%s (%s)", cmp.Or(b.Crew, b.Owner), cmp.Or(b.Incident, "no incident"))), append(flags, "--divert "+b.ID)
+		losers, flags = append(losers, fmt.Sprintf("%s (%s)", cmp.Or(b.Crew, b.Owner), cmp.Or(b.Incident, "no incident"))), append(flags, "--divert "+b.ID+versionMark+b.Version)
 	}
 	return fmt.Sprintf("to take from %s: emberline fill %s %s", strings.Join(losers, " and "), o.Booking, strings.Join(append(units, flags...), " "))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -37,6 +38,7 @@ func (c *historyCmd) handOver(ctx context.Context, d *desk) error {
 		rows = append(rows, []string{h.At.Local().Format(layout), phrase.State(h.State), h.By, what, phrase.Slots(h.Now, time.Local), was, h.Owner, h.Crew, h.Incident, h.Booking, why})
 	}
 	if len(all) == 0 {
+		d.warnOfUnknownIncident(ctx, c.Incident)
 		all, rows = []client.Happening{}, [][]string{{fmt.Sprintf("Nothing since %s.", since.Local().Format(layout+" MST"))}}
 	}
 	return c.print(d, all, rows...)
@@ -51,13 +53,18 @@ func happeningWords(h *client.Happening) (what, why string) {
 	if why = strings.ReplaceAll(string(h.Cause), "_", " "); why != "" && len(h.Now) > 0 {
 		why = "first choice: " + why
 	}
+	for i, was := range [...]*string{h.WasOwner, h.WasCrew, h.WasIncident} {
+		if was != nil {
+			why += fmt.Sprintf(" (the %s was %s)", [...]string{"owner", "crew", "incident"}[i], cmp.Or(*was, "none"))
+		}
+	}
 	return what, strings.Join(strings.Fields(why+" "+h.Reason+" "+h.Note+overrideWords(h.Override)), " ")
 }
 
 // pastTime reads a length of time before now, or a time. One without a day is within the last 24 hours.
 func (d *desk) pastTime(text string) (time.Time, error) {
 	now := d.reading.Now
-	if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
+	if ago, err := phrase.Length(text); err == nil && ago > 0 {
 		return now.Add(-ago), nil
 	}
 	return d.timeWithin(text, func() (phrase.Window, error) {

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"emberline/client"
@@ -65,6 +67,15 @@ func (c *incidentPutCmd) Run(ctx context.Context, h home) error {
 			return err
 		} else if old.Name == "" && c.Place == "" {
 			return invalidIf(fmt.Errorf("%q is not registered here, so give its place too", c.Incident))
+		} else if c.Place == "" && c.Priority == nil {
+			return invalidIf(errors.New("give a new place or --priority"))
+		}
+		var left []string
+		if (c.Place == "" || c.Priority == nil) && d.hasMends(ctx) { // this replica may not have heard of a change to the other field
+			old, left = client.Incident{}, []string{"priority"}
+			if c.Place == "" {
+				left[0] = "position"
+			}
 		}
 		put := &client.PutIncident{Name: c.Incident, Lat: old.Lat, Lon: old.Lon, Priority: *cmp.Or(c.Priority, &old.Priority)}
 		if c.Place != "" {
@@ -78,7 +89,7 @@ func (c *incidentPutCmd) Run(ctx context.Context, h home) error {
 			}
 			put.Lat, put.Lon = at.Lat, at.Lon
 		}
-		return c.submit(ctx, d, client.Write{PutIncident: put})
+		return c.submit(ctx, d, client.Write{PutIncident: put, Leave: left})
 	})
 }
 
@@ -105,6 +116,24 @@ func (d *desk) incident(ctx context.Context, name string) (client.Incident, erro
 		return all[i], nil
 	}
 	return client.Incident{}, err
+}
+
+func (d *desk) registersIncidents(ctx context.Context) bool {
+	all, _ := d.Incidents(ctx, client.Timeout(0)) // a replica that can't say gives no ground for a warning
+	return len(all) > 0
+}
+
+// warnOfUnknownIncident is for a selection by incident that has found nothing, which may be for a slip in its name.
+func (d *desk) warnOfUnknownIncident(ctx context.Context, name string) {
+	if name == "" {
+		return
+	} else if known, err := d.incident(ctx, name); err != nil || known.Name != "" {
+		return
+	}
+	for range d.Bookings(ctx, client.Filter{Incident: name}, client.PageSize(1), client.Timeout(0)) {
+		return // it has a booking, or the replica can't say
+	}
+	fmt.Fprintf(os.Stderr, "emberline: warning: no incident %q is registered here, and none has a booking; check its spelling\n", name)
 }
 
 // withPriority adds an incident's priority to its name.

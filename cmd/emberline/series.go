@@ -110,7 +110,7 @@ func (s *series) send(ctx context.Context, d *desk, opts ...client.Option) ([]cl
 
 // sendInBatches sends as few batches as it can. Beside an error it returns the results so far.
 func sendInBatches(ctx context.Context, d *desk, writes []client.Write, opts ...client.Option) (results []client.Result, err error) {
-	for size := client.BatchMax; len(results) < len(writes) && err == nil; {
+	for size := client.WarnedBatchMax; len(results) < len(writes) && err == nil; {
 		batch := writes[len(results):min(len(results)+size, len(writes))]
 		var more []client.Result
 		if more, err = d.SubmitBatch(ctx, batch, opts...); isTooLarge(err) && len(batch) > 1 {
@@ -129,6 +129,9 @@ func isTooLarge(err error) bool {
 
 // report prints a line for each write that did not simply get what it asked for, and sums all up.
 func (s *series) report(d *desk, results []client.Result, wait waitFlags, out jsonFlag) error {
+	if !out.JSON {
+		defer tellWarnings(results...)
+	}
 	var rows [][]string
 	outcomes, tentative, moved := map[client.Outcome]int{}, 0, 0
 	for i, r := range results {

@@ -91,6 +91,7 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 		rows = append(rows, slices.Concat(each...)...)
 	}
 	if len(requests) == 0 {
+		d.warnOfUnknownIncident(ctx, c.Incident)
 		rows = [][]string{{"No unfilled requests."}}
 	}
 	return c.print(d, requests, rows...)

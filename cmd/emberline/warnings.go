@@ -46,12 +46,17 @@ func (c *warningsCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-// tellWarnings prints those of a result and of its steps.
-func tellWarnings(r client.Result) {
-	for _, w := range r.Warnings {
-		fmt.Fprintln(os.Stderr, "emberline: warning:", phrase.Warning(w, time.Local))
-	}
-	for _, step := range r.Steps {
-		tellWarnings(step)
+// tellWarnings prints those of some results and of their steps, each once.
+func tellWarnings(results ...client.Result) {
+	told := map[string]bool{}
+	for _, r := range results {
+		for _, part := range append([]client.Result{r}, r.Steps...) {
+			for _, w := range part.Warnings {
+				if !told[w.Text] {
+					told[w.Text] = true
+					fmt.Fprintln(os.Stderr, "emberline: warning:", phrase.Warning(w, time.Local))
+				}
+			}
+		}
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/state/register"
 	"emberline/internal/trust"
@@ -91,7 +93,7 @@ func warningsOf(found []warn.Warning) (sent []client.Warning) {
 	return sent
 }
 
-// A warner adds warnings to the answers to single writes. That needs the view to be up to date, so while
+// A warner adds warnings to the answers to writes. That needs the view to be up to date, so while
 // nothing is registered it looks only now and then.
 type warner struct {
 	idleSince atomic.Pointer[time.Time] // when it last found nothing registered
@@ -99,18 +101,30 @@ type warner struct {
 
 const warnerRest = time.Second
 
+func (wa *warner) rests() bool {
+	since := wa.idleSince.Load()
+	return since != nil && time.Since(*since) < warnerRest
+}
+
+func (wa *warner) findsNothingIn(view state.Reader) bool {
+	if len(view.Incidents())+len(view.Limits()) > 0 {
+		return false
+	}
+	wa.idleSince.Store(new(time.Now()))
+	return true
+}
+
 // wake is for when something has been registered through this replica.
 func (wa *warner) wake() { wa.idleSince.Store(nil) }
 
 // glance returns one that files the warnings about a result and its steps under their ids, or nil while the warner rests.
 // Those that it can't find in one turn at the lock are left out: the write is stored in any case.
 func (wa *warner) glance(found map[string][]warn.Warning) node.Glance {
-	if since := wa.idleSince.Load(); since != nil && time.Since(*since) < warnerRest {
+	if wa.rests() {
 		return nil
 	}
 	return func(view state.Reader, r *replica.Result) {
-		if len(view.Incidents())+len(view.Limits()) == 0 {
-			wa.idleSince.Store(new(time.Now()))
+		if wa.findsNothingIn(view) {
 			return
 		}
 		for _, r := range append([]replica.Result{*r}, r.Steps...) {
@@ -119,6 +133,38 @@ func (wa *warner) glance(found map[string][]warn.Warning) node.Glance {
 			}
 		}
 	}
+}
+
+// addTo gives the results of a batch their warnings. It waits for no view, and leaves them out if there is none.
+func (wa *warner) addTo(ctx context.Context, n *node.Node, results []client.Result) {
+	var booked []*client.Result
+	view := replica.Committed
+	for i := range results {
+		r := &results[i]
+		if r.Outcome == client.Booked {
+			booked = append(booked, r)
+		}
+		for j := range r.Steps {
+			if r.Steps[j].Outcome == client.Booked {
+				booked = append(booked, &r.Steps[j])
+			}
+		}
+		if r.State == client.Tentative && r.Outcome != client.Pending {
+			view = replica.Tentative
+		}
+	}
+	if len(booked) == 0 || wa.rests() {
+		return
+	}
+	costly := false                                                                      // the turn has been cut short at the first that it came to, which is then passed over
+	_ = n.ReadInTurns(noWait(ctx), new(session.Session), view, func(view state.Reader) { // the writes are stored in any case
+		if costly {
+			booked = booked[1:]
+		}
+		for costly = len(booked) > 0; len(booked) > 0 && !wa.findsNothingIn(view); costly, booked = false, booked[1:] {
+			booked[0].Warnings = warningsOf(warn.OfBooking(view, cmp.Or(booked[0].Booking, booked[0].ID)))
+		}
+	})
 }
 
 func incidentOf(op *client.PutIncident) (i *register.Incident, p *client.Problem) {

@@ -4,6 +4,8 @@ package api
 var descriptions = map[string]string{
 	"POST /v1/writes/batch": "`{\"results\": […]}` for `{\"writes\": […]}`. They are accepted in order, all or none. " +
 		"While an office server is offered more than can be committed, a batch of more than 8 waits its turn there.",
+	"POST /v1/dry-run": "Each book sees the slots of the earlier ones. A result's `id` is its index, and its `booking` is the one that fills its request. " +
+		"The only warning is that of an incident which is not registered.",
 	"GET /v1/resources/{id}/bookings": "The slots that overlap the window, by start. A diverted booking has those that had passed. Either end may be left out. " +
 		"`made` is the commit that made the booking, once there is one; many bookings are fastest to read in that order.",
 	"GET /v1/timeline": "The calendars of up to 50 ids, separated by commas, at one moment, each with the whole `resource`. Unknown ids are left out. " +

@@ -31,6 +31,7 @@ type look struct {
 	id, kind   string
 	attributes schema.Attributes
 	inService  bool
+	outUntil   schema.Minute
 	sighting
 	claim          state.Claim
 	crew, incident string
@@ -75,6 +76,11 @@ func mapUnits(view state.Reader, now schema.Minute) (units []mappedUnit) {
 		for _, r := range some {
 			u := mappedUnit{look{id: r.ID, kind: r.Kind, attributes: r.Attributes, sighting: sighting{r.At, view.Sighted(r.ID)}}, r.Tags}
 			u.inService = view.Obstacle(r.ID, present, "") != schema.CauseOutOfService
+			for _, down := range view.ServiceWindows(r.ID) {
+				if r.InService && down.Overlaps(present) {
+					u.outUntil = max(u.outUntil, down.End)
+				}
+			}
 			for _, claim := range view.Claims(r.ID, present, 1) {
 				row, _ := view.Row(claim.Booking)
 				u.claim, u.crew, u.incident = claim, row.Crew, row.Incident
@@ -117,6 +123,9 @@ func (d *drawing) redraw(units []mappedUnit, since string) (changed []*mappedUni
 func (u *mappedUnit) feature() client.Feature {
 	lat, lon := u.place.Degrees()
 	p := client.Mapped{ID: u.id, Kind: u.kind, Tags: u.tags, InService: u.inService, SeenAt: secondOf(u.at)}
+	if u.outUntil != 0 {
+		p.OutUntil = u.outUntil.Time()
+	}
 	if u.attributes != "" {
 		p.Attributes = u.attributes.Map()
 	}

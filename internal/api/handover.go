@@ -119,8 +119,15 @@ func happeningOf(item *handover.Item) client.Happening {
 	h := client.Happening{
 		At: timeOf(item.At), State: stateOf(item.Commit == 0), Commit: uint64(item.Commit), What: string(item.What), Booking: item.ID, Write: item.Write,
 		By: item.By, Owner: item.Owner, Crew: item.Crew, Incident: item.Incident, Request: item.Request,
-		Now: slotsOf(item.Slots), Cause: client.Cause(item.Cause.String()), Note: item.Note, Reason: item.Reason, Override: item.Override, Rewrite: item.Rewrite,
+		Now: slotsOf(item.Slots), Cause: client.Cause(item.Cause.String()), Note: item.Note, Reason: item.Reason, Override: item.Override, Rewrite: item.Rewrites(),
 	}
+	ifOther := func(was, now string) *string {
+		if was == now {
+			return nil
+		}
+		return &was
+	}
+	h.WasOwner, h.WasCrew, h.WasIncident = ifOther(item.Formerly.Owner, h.Owner), ifOther(item.Formerly.Crew, h.Crew), ifOther(item.Formerly.Incident, h.Incident)
 	if item.What == handover.Refused {
 		h.Asked = askedOf(item.Was)
 	} else {

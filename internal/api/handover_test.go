@@ -74,7 +74,14 @@ func TestAHandoverHasOverridesAndErasures(t *testing.T) {
 	overriding, divert := book("a:2", "T-2", 1, 2), book("a:4", "T-2", 1, 2)
 	overriding.Book.Override = "lives at risk"
 	divert.Book.Override, divert.Book.Divert = "the town", []string{"a:2"}
-	s.commit(book("a:1", "T-1", 1, 2), overriding, book("a:3", "T-3", 1, 2), divert, client.Write{Cancel: &client.Cancel{Booking: "a:1", Rewrite: true}},
+	begun := time.Now().Add(-5 * time.Hour).Truncate(time.Minute)
+	underWay := func(id, unit string) client.Write {
+		return client.Write{ID: id, Book: &client.Book{Needs: []client.Need{{Resource: unit, Start: begun, End: hour(2)}}}}
+	}
+	s.commit(put("T-5", 44), put("T-6", 44), put("T-7", 44), put("T-8", 44), underWay("b:1", "T-5"), underWay("b:2", "T-6"), underWay("b:3", "T-7"), book("b:4", "T-8", 1, 2),
+		client.Write{Release: &client.Release{Booking: "b:1", At: begun}}, client.Write{Release: &client.Release{Booking: "b:2", At: begun.Add(time.Hour)}},
+		client.Write{Release: &client.Release{Booking: "b:3"}}, client.Write{Cancel: &client.Cancel{Booking: "b:4", Rewrite: true}})
+	s.commit(underWay("a:1", "T-1"), overriding, underWay("a:3", "T-3"), divert, client.Write{Cancel: &client.Cancel{Booking: "a:1", Rewrite: true}},
 		client.AllOrNone(client.Step{Cancel: &client.Cancel{Booking: "a:4"}},
 			client.Step{Amend: &client.Amend{Booking: "a:3", Needs: book("", "T-3", 1, 3).Book.Needs, Override: "no relief", Rewrite: true}}))
 	var lines []string
@@ -82,8 +89,24 @@ func TestAHandoverHasOverridesAndErasures(t *testing.T) {
 		lines = append(lines, fmt.Sprintf("%s %s %q %v", h.Booking, h.What, h.Override, h.Rewrite))
 	}
 	same(t, lines, []string{
+		`b:1 booked "" false`, `b:2 booked "" false`, `b:3 booked "" false`, `b:4 booked "" false`,
+		`b:1 cancelled "" true`, `b:2 amended "" true`, `b:3 amended "" false`, `b:4 cancelled "" false`,
 		`a:1 booked "" false`, `a:2 booked "lives at risk" false`, `a:3 booked "" false`, `a:2 diverted "" false`, `a:4 booked "the town" false`,
 		`a:1 cancelled "" true`, `a:4 cancelled "" false`, `a:3 amended "no relief" true`,
+	})
+}
+
+func TestAHandoverNamesWithdrawalsAndFormerLabels(t *testing.T) {
+	s := newVoter(t)
+	s.commit(numbered("a:1", "T-1", 1, 2, "ana", "Cedar", ""), numbered("a:2", "T-1", 1, 2, "ben", "Cedar", "E-7"), client.Write{Cancel: &client.Cancel{Booking: "a:2"}},
+		client.Write{Amend: &client.Amend{Booking: "a:1", Crew: new("Engine 41"), Incident: new("Oak")}}, client.Write{Cancel: &client.Cancel{Booking: "a:1"}}, client.Write{Cancel: &client.Cancel{Booking: "a:1"}})
+	var got [][]any
+	for _, h := range must(client.Collect(s.HistorySince(t.Context(), time.Unix(1, 0), client.HistoryFilter{}))) {
+		got = append(got, []any{h.Booking, h.What, h.WasOwner, h.WasCrew, h.WasIncident})
+	}
+	same(t, got, [][]any{
+		{"a:1", "booked", nil, nil, nil}, {"a:2", "refused", nil, nil, nil}, {"a:2", "withdrawn", nil, nil, nil},
+		{"a:1", "amended", nil, "", "Cedar"}, {"a:1", "cancelled", nil, nil, nil},
 	})
 }
 

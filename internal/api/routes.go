@@ -39,6 +39,10 @@ func (s *Server) routes() []route {
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
 		params: append(slices.Clip(waiting), retryParam, firstSessionParam), body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
+		method: http.MethodPost, path: "/v1/dry-run", rights: trust.Crew, serve: s.postDryRun,
+		name: "dry-run", summary: "What a batch of books would be answered now; nothing is stored",
+		params: reading(), body: client.Batch{}, answer: client.Results{}, problems: refusals[:len(refusals)-1],
+	}, {
 		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Read, serve: s.reads.getWrite,
 		name: "get-result", summary: "A write's result now",
 		params: reading(idParam, waitParam), answer: client.Result{}, problems: unknown,

@@ -157,11 +157,17 @@ func costlyRequests(prefix string, from int) map[string][]costlyRequest {
 	lists := []costlyRequest{{query: all}, {query: all + "&owner=ana"}, {query: all + "&incident=" + odd}, {query: all + "&crew=" + odd}}
 	warned := book("", unitID(0), 0, 0)
 	warned.Book.Override, warned.Book.Needs[0].Start, warned.Book.Needs[0].End = "test", minute(from+8001), minute(from+8002)
+	var tried client.Batch
+	for n := range client.BatchMax {
+		need := client.Need{Resource: unitID(n % 2 * n), Start: minute(from + 2*n + 1), End: minute(from + 2*n + 2)}
+		tried.Writes = append(tried.Writes, client.Write{Book: &client.Book{Needs: []client.Need{need}, Incident: oddName(40, n), Request: oddName(20, n)}})
+	}
 	plain, last := []costlyRequest{{}}, `"`+prefix+`-last:1"`
 	var onlyMachines []costlyRequest // they concern voters, tokens or files, and read no view
 	return map[string][]costlyRequest{
 		"POST /v1/writes":       {{body: string(must(json.Marshal(warned)))}}, // what a write itself may cost is tested with the rules
 		"POST /v1/writes/batch": {{body: string(must(json.Marshal(client.Batch{Writes: []client.Write{warned}})))}},
+		"POST /v1/dry-run":      {{body: string(must(json.Marshal(tried)))}},
 		"POST /v1/positions":    {{body: string(must(json.Marshal(reports)))}},
 
 		"GET /v1/writes/{id}":           {{path: "/v1/writes/" + ids[600]}, {path: "/v1/writes/" + prefix + ":34660"}},

@@ -12,6 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/node"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/trust"
@@ -76,6 +77,9 @@ func (wr *writer) postBatch(c *call) (any, error) {
 		return &client.Results{}, cmp.Or(err, c.query.err)
 	}
 	results, err := wr.submit(c, call, nil, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
+	if err == nil && len(results) <= client.WarnedBatchMax {
+		wr.warner.addTo(c.r.Context(), wr.node, results)
+	}
 	return &client.Results{Results: results}, err
 }
 
@@ -158,8 +162,7 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, glance node.Glance, b
 			"give this write a new id; to change a booking, amend it"))
 	}
 	if early, ok := errors.AsType[*replica.LevelError](err); ok {
-		return nil, blame(early.Index, problem(http.StatusConflict, early.Field, fmt.Sprintf("needs rules level %d, and level %d is in force here", early.Needs, early.InForce),
-			"an administrator raises it with `emberline upgrade`, once every voter runs this release"))
+		return nil, blame(early.Index, aboveLevel(early.Field, early.Needs, early.InForce))
 	}
 	if wrong, ok := errors.AsType[*replica.TicketError](err); ok {
 		return nil, blame(wrong.Index, wrongTicket())
@@ -176,6 +179,11 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, glance node.Glance, b
 		results[i] = resultOf(&answers[i])
 	}
 	return results, err
+}
+
+func aboveLevel(field string, needs, inForce release.Level) *client.Problem {
+	return problem(http.StatusConflict, field, fmt.Sprintf("needs rules level %d, and level %d is in force here", needs, inForce),
+		"an administrator raises it with `emberline upgrade`, once every voter runs this release")
 }
 
 func wrongTicket() *client.Problem {

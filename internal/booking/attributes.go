@@ -29,10 +29,15 @@ func AttributeName(heading string) string {
 	return strings.TrimRight(name[:min(len(name), AttributeNameMax)], "_")
 }
 
+// IsAttributeName reports whether an attribute can have a name.
+func IsAttributeName(name string) bool {
+	return attributeName.MatchString(name) && len(name) <= AttributeNameMax
+}
+
 func checkAttributes(a schema.Attributes) *FieldError {
 	count := 0
 	for name, value := range a.All() {
-		if !attributeName.MatchString(name) || len(name) > AttributeNameMax {
+		if !IsAttributeName(name) {
 			return badAttributeName(name)
 		} else if e := checkName("attributes."+name, value, AttributeValueMax); e != nil {
 			return e
@@ -47,7 +52,7 @@ func checkAttributes(a schema.Attributes) *FieldError {
 
 func checkErased(names []string) *FieldError {
 	for i, name := range names {
-		if !attributeName.MatchString(name) || len(name) > AttributeNameMax || i > 0 && name <= names[i-1] {
+		if !IsAttributeName(name) || i > 0 && name <= names[i-1] {
 			return badAttributeName(name)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 
 // One request gets one booking. This file says which request a write is for, and which booking has it.
 
+// ShiftPrefix begins the request of a planned shift, which is named after its unit, hours and crew.
+const ShiftPrefix = "shift:"
+
 func numberOf(row *schema.Row) string { return cmp.Or(row.Request, row.ID) }
 
 // movesMax is through how many corrections of its incident a request is followed.

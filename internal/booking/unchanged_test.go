@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/schema"
 	"emberline/internal/schema/geo"
 )
@@ -174,6 +175,27 @@ func TestAPutCanLeaveTheAttributesThatItDoesNotName(t *testing.T) {
 	}
 	f.do("hq:1", describing("A", all), "applied")
 	f.do("hq:2", edit, "rejected too_many")
+}
+
+func TestEditsOfTwoAttributesBothCountInAnyOrder(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("hq:1", describing("A", map[string]string{"gallons": "500"}).leaving(allParts|AttributesPart), "applied")
+	f.do("hq:2", describing("A", map[string]string{"radio": "R7"}).leaving(allParts|AttributesPart), "applied")
+	camp.returns("rejected superseded")
+	var symptom error
+	if unit, _, _ := f.Resource("A"); unit.Attributes.Get("gallons") != "500" {
+		symptom = fmt.Errorf("the unit has only %v", unit.Attributes.Map())
+	}
+	knownbug.Stands(t, "attributes-1", symptom)
+}
+
+func TestAShiftThatIsPlannedTwiceLeavesNoNeed(t *testing.T) {
+	f, shift := newFire(t), wants("A60-120").numbered(ShiftPrefix+"9f").byDispatchFor(ana)
+	f.do("hq:1", shift, "booked A60-120")
+	f.do("hq:2", shift, "rejected filled")
+	f.do("hq:3", ending("hq:1", dispatcher), "applied")
+	f.unfilled()
 }
 
 func TestTheseChecksWaitForTheirLevel(t *testing.T) {

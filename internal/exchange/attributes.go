@@ -26,6 +26,9 @@ func (f *findings) attributeOf(l layout, column int) string {
 	if !l.ignores(column) || column >= len(l.headings)-l.unread || f.harmless[fold.Key(heading)] {
 		return ""
 	}
+	if name, marked := strings.CutPrefix(heading, attributeMark); marked && booking.IsAttributeName(name) {
+		return name
+	}
 	return booking.AttributeName(strings.TrimPrefix(heading, attributeMark))
 }
 
@@ -47,12 +50,14 @@ func mayCallOff(key, cell string) bool {
 	return callsOff.MatchString(cell) || slices.Contains(outWords, keyOf(cell)) || isMark && aboutService.MatchString(key) || key == "status" || key == "inservice"
 }
 
+func plainSpaces(text string) string { return strings.Join(strings.Fields(withoutControls(text)), " ") }
+
 // readAttributes gives a row its other columns. An empty cell erases an attribute.
 func (f *findings) readAttributes(line int, l layout, cells []string, r *Row) error {
 	for i, cell := range cells[:min(len(cells), len(l.headings))] {
 		heading, name := cmp.Or(strings.TrimSpace(l.headings[i]), fmt.Sprint("column ", i+1)), f.attributeOf(l, i)
 		undecoded := checkEncoding(heading, cell)
-		cell = strings.Join(strings.Fields(withoutControls(typed(cell))), " ")
+		cell = plainSpaces(typed(cell))
 		switch key := fold.Key(heading); {
 		case !l.ignores(i) || cell == "" || r.HasService || f.harmless[key] || f.settled[key]:
 		case mayCallOff(l.keys[i], cell):
@@ -63,10 +68,12 @@ func (f *findings) readAttributes(line int, l layout, cells []string, r *Row) er
 			f.refuse(line, fmt.Errorf("%q has %.40q; if that can take a unit out of service, say so under %s, and otherwise call the column %q or give --ignore %[1]q",
 				heading, cell, fieldService, attributeMark+heading))
 		}
+		if _, twice := r.Attributes[name]; twice {
+			name = numbered(name, r.Attributes)
+			f.doubt(fmt.Sprintf("%q has the name of an earlier column, and is kept as %s", heading, name))
+		}
 		if name == "" {
 			continue
-		} else if _, twice := r.Attributes[name]; twice {
-			return fmt.Errorf("%q and an earlier heading would both be the attribute %s; rename one, or give --ignore %[1]q", heading, name)
 		} else if len(cell) > booking.AttributeValueMax {
 			return fmt.Errorf("%s: has more than %d bytes; shorten it, or give --ignore %[1]q", heading, booking.AttributeValueMax)
 		} else if undecoded != nil {
@@ -85,6 +92,17 @@ func (f *findings) readAttributes(line int, l layout, cells []string, r *Row) er
 		}
 	}
 	return nil
+}
+
+// numbered returns an attribute's name with the first number, from 2, that makes it a new one.
+func numbered(name string, taken map[string]string) string {
+	for n := 2; ; n++ {
+		suffix := fmt.Sprint("_", n)
+		next := name[:min(len(name), booking.AttributeNameMax-len(suffix))] + suffix
+		if _, has := taken[next]; !has {
+			return next
+		}
+	}
 }
 
 func (f *findings) doubt(what string) {
@@ -108,7 +126,7 @@ func WriteFleet(w io.Writer, fleet []client.Listing) error {
 		rows[0] = append(rows[0], string(f))
 	}
 	for _, name := range names {
-		if l, _ := layoutOf([]string{name}, append(fields, fieldResource, fieldStart, fieldEnd)...); len(l.at) > 0 {
+		if l, _ := layoutOf([]string{name}, append(fields, fieldResource, fieldStart, fieldEnd)...); len(l.at) > 0 || booking.AttributeName(name) != name {
 			name = attributeMark + name
 		}
 		rows[0] = append(rows[0], name)

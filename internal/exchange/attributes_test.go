@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -33,13 +34,55 @@ func TestOtherColumnsBecomeAttributes(t *testing.T) {
 		}
 	}
 	for table, cause := range map[string]string{
-		"Tail No,Tail-No\nT-1,t,1,1,a,b":               `line 2: "Tail-No" and an earlier heading`,
 		"Notes\nT-1,t,1,1," + strings.Repeat("x", 201): `line 2: Notes: has more than 200 bytes`,
 		"Vendor\nT-1,t,1,1,Cami\xf3n":                  `another encoding`,
 	} {
 		if _, err := readAlone(strings.NewReader("id,kind,lat,lon,"+table), nil); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%.40q gives %v, want %s", table, err, cause)
 		}
+	}
+}
+
+func TestSpareColumnsOfOneNameAreAllKept(t *testing.T) {
+	file, err := readAlone(strings.NewReader("id,kind,lat,lon,Radio,Radio,RADIO\nT-1,t,1,1,a,,c\n"), nil)
+	if err != nil || len(file.Doubts) != 2 {
+		t.Fatal(file.Doubts, err)
+	} else if diff := cmp.Diff(map[string]string{"radio": "a", "radio_2": "", "radio_3": "c"}, file.Rows[0].Attributes); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestAnExportedFleetChangesNothing(t *testing.T) {
+	unit := client.Resource{ID: "T-1", Kind: " tender", Lat: 1, Lon: 2, Tags: []string{"a ", "b"}, Attributes: map[string]string{"rate_": "1", "a__b": "two  spaces "}}
+	var text bytes.Buffer
+	if err := WriteFleet(&text, []client.Listing{{Resource: unit}}); err != nil {
+		t.Fatal(err)
+	}
+	file, err := readAlone(&text, nil)
+	if err != nil {
+		t.Fatal(err)
+	} else if rest, left := file.Rows[0].Changes(unit); len(left) != 4 || rest.Attributes != nil {
+		t.Errorf("it leaves only %q, and sets %q", left, rest.Attributes)
+	}
+}
+
+func TestAMapThatAGISHasSavedSaysOnlyWhatTheUnitsAre(t *testing.T) {
+	feature := func(properties string) string {
+		return `{"type": "Feature", "geometry": {"type": "Point", "coordinates": [2, 1]}, "properties": {"kind": "t", "tags": [], ` + properties + `}}`
+	}
+	file, err := readAlone(strings.NewReader(`{"type": "FeatureCollection", "features": [`+
+		feature(`"id": "A", "in_service": false, "out_until": "2027/08/03 14:00:00+00", "seen_at": null, "attributes": "{\"state\": \"OR\"}", "booking": null, "state": null, "until": null`)+","+
+		feature(`"id": "B", "in_service": false, "out_until": null, "seen_at": "2027-08-03T14:00:00Z", "attributes": null, "booking": "a:1", "state": "committed", "until": "2027-08-03T15:00:00Z"`)+","+
+		feature(`"id": "C", "in_service": true, "attributes": "many", "state": "WA", "until": "May", "booking": "by phone"`)+`]}`), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, r := range file.Rows {
+		got = append(got, fmt.Sprint(r.HasService, r.InService, r.Seen, r.Attributes))
+	}
+	if diff := cmp.Diff([]string{"false true false map[state:OR]", "true false true map[]", "true true false map[attributes:many booking:by phone state:WA until:May]"}, got); diff != "" {
+		t.Error(diff)
 	}
 }
 

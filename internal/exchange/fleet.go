@@ -20,6 +20,7 @@ import (
 type Row struct {
 	client.Resource     // as it would be if it is new: without tags and in service, unless the file says otherwise
 	HasTags, HasService bool
+	Seen                bool // its position is a tracker's report, as a map has it
 	Line                int
 }
 
@@ -42,10 +43,34 @@ func (r Row) Over(known client.Resource) client.Resource {
 	return r.Resource
 }
 
-// Same reports whether a replica would store two resources alike.
-func Same(a, b client.Resource) bool {
-	return a.ID == b.ID && a.Kind == b.Kind && a.InService == b.InService && slices.Equal(a.Tags, b.Tags) &&
-		geo.PointAt(a.Lat, a.Lon) == geo.PointAt(b.Lat, b.Lon) && schema.AttributesOf(a.Attributes) == schema.AttributesOf(b.Attributes)
+// Changes returns the row less all that is just as a known resource has it, and the fields which it then says nothing of.
+// A file can't keep the spaces around a name or inside an attribute, so those are no change.
+func (r Row) Changes(known client.Resource) (rest Row, left []string) {
+	if r.Kind == strings.TrimSpace(known.Kind) {
+		r.Kind, left = known.Kind, append(left, "kind")
+	}
+	if geo.PointAt(r.Lat, r.Lon) == geo.PointAt(known.Lat, known.Lon) {
+		left = append(left, "position")
+	}
+	r.HasTags = r.HasTags && !slices.EqualFunc(r.Tags, known.Tags, func(a, b string) bool { return a == strings.TrimSpace(b) })
+	r.HasService = r.HasService && r.InService != known.InService
+	r.Attributes = maps.Clone(r.Attributes)
+	maps.DeleteFunc(r.Attributes, func(name, value string) bool { return plainSpaces(value) == plainSpaces(known.Attributes[name]) })
+	if len(r.Attributes) == 0 {
+		r.Attributes = nil
+	}
+	return r, append(left, r.LeftOut()...)
+}
+
+// LeftOut returns the fields that a row says nothing of.
+func (r Row) LeftOut() (fields []string) {
+	if !r.HasTags {
+		fields = append(fields, string(fieldTags))
+	}
+	if !r.HasService {
+		fields = append(fields, string(fieldService))
+	}
+	return fields
 }
 
 // A reading gathers the resources of a file.

@@ -29,6 +29,8 @@ var (
 	// inDegrees matches the reference systems that GIS programs name for longitudes and latitudes: WGS 84, NAD83, ETRS89 and GDA.
 	inDegrees = regexp.MustCompile(`(CRS:?8[34]|\b(4326|4979|4269|4617|6318|4258|4283|7844))$`)
 
+	startsWithDate = regexp.MustCompile(`^\d{4}[-/]\d\d[-/]\d\d[T ]\d\d:`)
+
 	// A GIS numbers its features, and keeps the name that people know in a property.
 	rowNumber = regexp.MustCompile(`^((\w+\.)?\d+|\{?[[:xdigit:]-]{32,36}\}?)$`)
 	naming    = regexp.MustCompile(`(id|name|unit|resource|asset|vehicle|truck|apparatus|equipment|callsign|label|title|number|designator|ident|identifier)(no|num|nr|code)?$`)
@@ -82,6 +84,7 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 	if wrong, ok := errors.AsType[*json.SemanticError](json.Unmarshal(value, &given)); ok {
 		return Row{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
 	}
+	attributes, seen := given.takeMapped()
 	names := slices.Sorted(maps.Keys(given.Properties))
 	l, err := layoutOf(slices.Clone(names), fieldID, fieldKind, fieldTags, fieldService)
 	if err != nil {
@@ -125,7 +128,39 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 	if err == nil {
 		err = f.readAttributes(line, l, cells, &r)
 	}
+	if r.Seen = seen; r.Attributes == nil {
+		r.Attributes = attributes
+	} else {
+		maps.Copy(r.Attributes, attributes)
+	}
 	return r, err
+}
+
+// takeMapped takes out the properties that only a replica's own map has, and returns what those say of the unit itself.
+// A GIS that has saved the map gives each feature every property, and may have made text of the attributes.
+func (ft feature) takeMapped() (attributes map[string]string, seen bool) {
+	isTime := func(name string) bool {
+		value, has := ft.Properties[name]
+		return has && (value.Kind() == 'n' || startsWithDate.MatchString(textOf(value)))
+	}
+	take := func(name string) string {
+		defer delete(ft.Properties, name)
+		return textOf(ft.Properties[name])
+	}
+	if _, has := ft.Properties["booking"]; has && isTime("until") {
+		for _, name := range [...]string{"booking", "state", "crew", "incident", "until"} {
+			take(name)
+		}
+	}
+	if isTime("out_until") && take("out_until") != "" { // a service window says nothing of the time after it
+		take(string(fieldService))
+	}
+	if text := textOf(ft.Properties["attributes"]); text == "" || json.Unmarshal([]byte(text), &attributes) == nil {
+		take("attributes")
+	} else {
+		attributes = nil
+	}
+	return attributes, isTime("seen_at") && take("seen_at") != ""
 }
 
 // textOf returns a value as it would stand in a cell.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -67,11 +68,15 @@ type shiftReader struct {
 }
 
 func (s *shiftReader) holds(h header, cells []string) string {
-	if _, err := s.need(h, cells); err != nil {
+	looksTimed := len(cells) >= len(h.headings) && h.cell(cells, fieldResource) != "" && dateLike.MatchString(h.cell(cells, fieldStart))
+	if _, err := s.need(h, cells); err != nil && !looksTimed {
 		return ""
 	}
 	return "a booking"
 }
+
+// dateLike matches the start of a date in any order, even one that can't be read.
+var dateLike = regexp.MustCompile(`^\d{1,4}[-/.]\w{1,3}[-/.]\d`)
 
 // onlyLacksItsEnd is sure only of a row that ends with its times. Nothing in a label shows that it has slipped into another column.
 func (*shiftReader) onlyLacksItsEnd(h header, cells []string) bool {

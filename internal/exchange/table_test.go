@@ -3,6 +3,7 @@ package exchange
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestStrayQuotesSwallowNoRow(t *testing.T) {
@@ -25,5 +26,12 @@ func TestStrayQuotesSwallowNoRow(t *testing.T) {
 		if _, err := readAlone(strings.NewReader(table(file)), pacific); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", file, err, want)
 		}
+	}
+}
+
+func TestStrayQuotesSwallowNoRowWhoseTimesAreWrong(t *testing.T) {
+	const table = "resource,start,end,note\nT-1,2027-08-03 06:00,2027-08-03 18:00,\"\nT-2,2027-08-33 06:00,2027-08-03 18:00,\"\n"
+	if file, err := readAlone(strings.NewReader(table), time.UTC); err == nil || !strings.Contains(err.Error(), "a booking on line 3 would be lost") {
+		t.Errorf("got %v and %v", file.Shifts, err)
 	}
 }

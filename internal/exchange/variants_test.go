@@ -16,8 +16,8 @@ import (
 const cleanCSV = "id,kind,lat,lon,tags,in_service\nT-14,tender,44.5,-121.25,type1;4x4,yes\nCamión 2,tender,45,-120,,no\n"
 
 var cleanFleet = []Row{
-	{client.Resource{ID: "T-14", Kind: "tender", Lat: 44.5, Lon: -121.25, Tags: []string{"type1", "4x4"}, InService: true}, true, true, 0},
-	{client.Resource{ID: "Camión 2", Kind: "tender", Lat: 45, Lon: -120}, true, true, 0},
+	{client.Resource{ID: "T-14", Kind: "tender", Lat: 44.5, Lon: -121.25, Tags: []string{"type1", "4x4"}, InService: true}, true, true, false, 0},
+	{client.Resource{ID: "Camión 2", Kind: "tender", Lat: 45, Lon: -120}, true, true, false, 0},
 }
 
 func with(changes ...string) string { return strings.NewReplacer(changes...).Replace(cleanCSV) }

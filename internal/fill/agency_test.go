@@ -100,6 +100,31 @@ func TestPriorityGetsTheFreeUnitAndThenSuggestsDiverts(t *testing.T) {
 	o.expect("high-0 C", "high-1 diverts [low] B", "high-2 diverts [middle] A", "high-3", "middle-2", "none")
 }
 
+func TestSuggestedDivertsCountEachOthersHours(t *testing.T) {
+	shifts := []booking.Need{{Resource: "A", Window: schema.Window{Start: 1000, End: 1060}}, {Resource: "A", Window: schema.Window{Start: 1100, End: 1160}}}
+	setUp := func(most schema.Minute) *office {
+		o := newOffice(t)
+		o.book("b", "High", "B", 900, 1200)
+		o.book("c", "High", "C", 900, 1200)
+		o.book("first", "Low", "A", 1000, 1010)
+		o.book("second", "Low", "A", 1100, 1110)
+		o.do("", booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "shift", Kind: "tender", Most: most, Per: 300}})
+		return o
+	}
+	for most, want := range map[schema.Minute][]string{
+		119: {"both", "one diverts [first] A", "other"},
+		120: {"both diverts [first second] A A", "one diverts [first] A", "other diverts [second] A"},
+	} {
+		o := setUp(most)
+		o.do("both", booking.Request{Op: booking.Book, Incident: "High", Needs: shifts})
+		o.expect(want[0])
+		o = setUp(most)
+		o.do("one", booking.Request{Op: booking.Book, Incident: "High", Needs: shifts[:1]})
+		o.do("other", booking.Request{Op: booking.Book, Incident: "High", Needs: shifts[1:]})
+		o.expect(want[1:]...)
+	}
+}
+
 func TestOneOwnersCostlyConditionsGetABoundedShareOfTheWork(t *testing.T) {
 	o := newOffice(t)
 	for n := range 100 {

@@ -42,17 +42,20 @@ func (s *Stock) suggestDiversions(offers []Offer) {
 
 func (s *Stock) diversionFor(needs []need, standing uint8, ended map[string]bool) *Diversion {
 	var d Diversion
+	loads := map[*unit]calendar{} // as the parts so far leave them
 	for i := range needs {
 		n := &needs[i]
 		if n.pool == nil {
 			break
 		}
 		q := s.queryFor(n)
-		u, bookings := q.nearestToDivert(standing, ended)
+		u, bookings, load := q.nearestToDivert(standing, ended, loads)
 		if u == nil {
 			break
 		}
 		u.closed.add(n.Window)
+		load.add(n.Window)
+		loads[u] = load
 		d.Parts = append(d.Parts, Part{Unit: u.ID, Metres: q.from.DistanceTo(u.position).Metres(), Need: booking.Need{Resource: u.ID, Window: n.Window}})
 		d.Bookings = append(d.Bookings, bookings...)
 	}
@@ -66,11 +69,17 @@ func (s *Stock) diversionFor(needs []need, standing uint8, ended map[string]bool
 	for _, id := range d.Bookings {
 		ended[id] = true
 	}
+	for _, p := range d.Parts { // a later suggestion must hold whether or not this one is taken, so the losers' time counts on
+		if u := s.units[p.Unit]; len(u.limits) > 0 {
+			u.workload.add(p.Need.Window)
+		}
+	}
 	return &d
 }
 
 // nearestToDivert returns the unit whose most important booking in the way is the least important, and of those the nearest.
-func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *unit, bookings []string) {
+// It also returns those bookings, and the unit's workload without them. Some units may have other workloads than in the stock.
+func (q *query) nearestToDivert(standing uint8, ended map[string]bool, loads map[*unit]calendar) (best *unit, bookings []string, rest calendar) {
 	var bestCost uint8
 	var least geo.Distance
 	for i, u := range q.pool.units {
@@ -89,15 +98,19 @@ func (q *query) nearestToDivert(standing uint8, ended map[string]bool) (best *un
 		if better := best == nil || cost > bestCost || cost == bestCost && distance < least; cost <= standing || !better {
 			continue
 		}
-		inWay, load := []string(nil), slices.Clone(u.workload)
+		load, drafted := loads[u]
+		if !drafted {
+			load = slices.Clone(u.workload)
+		}
+		var inWay []string
 		for _, c := range u.claims {
 			if c.Overlaps(q.Window) {
 				inWay, load = append(inWay, c.Booking), load.without(schema.Window{Start: max(c.Start, q.now), End: c.End})
 			}
 		}
 		if u.allows(load, q.Window) && q.admits(u, distance) {
-			best, bookings, bestCost, least = u, inWay, cost, distance
+			best, bookings, rest, bestCost, least = u, inWay, load, cost, distance
 		}
 	}
-	return best, bookings
+	return best, bookings, rest
 }

@@ -36,26 +36,37 @@ const (
 	Amended   What = "amended"
 	Cancelled What = "cancelled"
 	Diverted  What = "diverted"
-	Refused   What = "refused" // a book got nothing, whatever it was first answered
+	Refused   What = "refused"   // a book got nothing, whatever it was first answered
+	Withdrawn What = "withdrawn" // a request that had no unit needs none any more
 )
 
 // An Item is one write's effect on one booking.
 type Item struct {
 	What What
 	schema.Row
-	Was   []schema.Slot // what the booking held before, or what a refused book asked for
-	Write string        // the id of the write or the step
-	Cause schema.Cause
-	By    string
+	Was      []schema.Slot // what the booking held before, or what a refused book asked for
+	Formerly schema.Labels // the booking's labels before
+	Write    string        // the id of the write or the step
+	Cause    schema.Cause
+	By       string
 
 	Commit       bayou.CSN // zero while tentative
 	At           uint32    // when it was committed, or else accepted, in seconds since 1970
 	Note, Reason string    // that the write gave its booking, and itself
 
 	// Like Reason, these are known only where the write's request is.
-	Override string // why it set the duty limits aside
-	Rewrite  bool   // it also changes time that is over
+	Override string        // why it set the duty limits aside
+	Corrects schema.Window // the time that was over when it was made, and that it changes all the same
 }
+
+// Rewrites reports whether the write has changed time that its booking had, or now has, and that was over.
+func (i *Item) Rewrites() bool {
+	corrected := func(s schema.Slot) bool { return s.Overlaps(i.Corrects) }
+	return i.Corrects.Start < i.Corrects.End && (len(i.Was) == 0 || slices.ContainsFunc(i.Was, corrected) || slices.ContainsFunc(i.Slots, corrected))
+}
+
+// changesRow reports whether the item says how its booking stands.
+func (i *Item) changesRow() bool { return i.What != Refused && i.What != Withdrawn }
 
 // A Query selects items. What is empty matches any.
 type Query struct {
@@ -145,7 +156,7 @@ func (p *reading) readLog() error {
 				return nil
 			}
 		}
-		if err != nil || len(records) < chunk {
+		if err != nil || len(records) == 0 { // a short part may have been cut off by a fault, which the next one meets
 			return err
 		}
 	}
@@ -154,9 +165,8 @@ func (p *reading) readLog() error {
 // A candidate is an item that the query selects, or may once it is known what its booking had before.
 type candidate struct {
 	Item
-	formerly schema.Labels
-	earlier  []uint64 // the commits in which to look for that
-	unsure   bool     // that has not been found
+	earlier []uint64 // the commits in which to look for that
+	unsure  bool     // that has not been found
 }
 
 // add notes what a write has changed, and makes candidates of the items.
@@ -164,17 +174,17 @@ func (p *reading) add(w write) {
 	var whole []Item
 	for i, item := range p.skim(w) {
 		before, met := p.latest[item.ID]
-		if item.What != Refused {
+		if item.changesRow() {
 			p.latest[item.ID] = mention{w.id, w.result, i}
 		}
-		known := item.What == Booked || item.What == Refused
+		known := item.What == Booked || !item.changesRow()
 		if item.What != Amended && !p.hasLabels(item.Labels) { // only an amend may have had other labels
 			continue
 		}
-		c := &candidate{Item: item, formerly: item.Labels}
+		c := &candidate{Item: item}
 		if met && !known {
 			was := itemsOf(write{id: before.id, result: before.result}, nil)[before.item]
-			c.Was, c.formerly, known = was.Slots, was.Labels, true
+			c.Was, c.Formerly, known = was.Slots, was.Labels, true
 		}
 		selected := p.selects(c)
 		if !selected && known {
@@ -182,7 +192,7 @@ func (p *reading) add(w write) {
 		} else if whole == nil {
 			whole = itemsOf(w, w.request())
 		}
-		whole[i].Was = c.Was
+		whole[i].Was, whole[i].Formerly = c.Was, c.Formerly
 		if c.Item = whole[i]; c.At < p.Since {
 			continue
 		}
@@ -230,8 +240,8 @@ func (p *reading) lookBack() error {
 				continue
 			}
 			for _, item := range itemsOf(write{id: records[0].ID, result: records[0].Row()}, nil) { // a commit may name a booking without changing it
-				if item.ID == c.ID && item.What != Refused {
-					c.Was, c.formerly, c.earlier, c.unsure = item.Slots, item.Labels, nil, false
+				if item.ID == c.ID && item.changesRow() {
+					c.Was, c.Formerly, c.earlier, c.unsure = item.Slots, item.Labels, nil, false
 				}
 			}
 		}
@@ -252,7 +262,7 @@ func (p *reading) lookAtRows() error {
 	}
 	for i, c := range tentative {
 		if rows[i].Status != 0 {
-			c.Was, c.formerly, c.unsure = rows[i].Slots, rows[i].Labels, false
+			c.Was, c.Formerly, c.unsure = rows[i].Slots, rows[i].Labels, false
 		}
 	}
 	p.lacking = slices.DeleteFunc(p.lacking, func(c *candidate) bool { return c.Commit == 0 })
@@ -268,7 +278,7 @@ func bookingsOf(candidates []*candidate) (ids []string) {
 
 func (q *Query) selects(c *candidate) bool {
 	onUnit := func(s schema.Slot) bool { return fold.Same(s.Resource, q.Resource) }
-	return (q.hasLabels(c.Labels) || q.hasLabels(c.formerly)) && (q.Resource == "" || slices.ContainsFunc(c.Slots, onUnit) || slices.ContainsFunc(c.Was, onUnit))
+	return (q.hasLabels(c.Labels) || q.hasLabels(c.Formerly)) && (q.Resource == "" || slices.ContainsFunc(c.Slots, onUnit) || slices.ContainsFunc(c.Was, onUnit))
 }
 
 func (q *Query) hasLabels(l schema.Labels) bool {
@@ -313,6 +323,8 @@ func appendItems(items []Item, common Item, request *booking.Request, id, result
 		switch item.Row = e.Row(id, res.By); {
 		case item.ID == id && res.Outcome == schema.Rejected:
 			item.What, item.Was = Refused, askedIn(res)
+		case (!e.Changed || item.Status > schema.StatusDiverted) && item.Status >= schema.StatusDiverted && withdraws(res):
+			item.What, item.Slots = Withdrawn, nil
 		case !e.Changed || item.Status > schema.StatusDiverted:
 		case item.Status == schema.StatusDiverted && item.ID != res.Booking():
 			item.What, item.Cause = Diverted, schema.CauseNone
@@ -323,8 +335,8 @@ func appendItems(items []Item, common Item, request *booking.Request, id, result
 		default:
 			item.What = Amended
 		}
-		if item.What != Refused && item.ID == cmp.Or(request.Booking, id) {
-			item.Override, item.Rewrite = request.Override, request.Rewrite
+		if item.Formerly = item.Labels; item.changesRow() && item.ID == cmp.Or(request.Booking, id) {
+			item.Override, item.Corrects = request.Override, correctedBy(request, res.At)
 		}
 		if item.What != "" && (item.What != Refused || len(item.Was) > 0) {
 			items = append(items, item)
@@ -333,7 +345,24 @@ func appendItems(items []Item, common Item, request *booking.Request, id, result
 	return items
 }
 
-// askedIn returns the first choices that a refusal has left unfilled.
+// correctedBy returns the time that an edit changes though it was over. The commit is the latest that the edit can have been made.
+func correctedBy(r *booking.Request, committed uint32) schema.Window {
+	made := cmp.Or(r.Made, schema.Minute(cmp.Or(r.Accepted, committed)/60))
+	if r.Rewrite || r.Op == booking.Release && r.At != 0 {
+		return schema.Window{Start: r.At, End: made}
+	}
+	return schema.Window{}
+}
+
+// withdraws reports whether a result is that of a cancel or a release which has left its request no need.
+func withdraws(res *schema.Result) bool {
+	return res.Outcome == schema.Applied && slices.ContainsFunc(res.Effects, func(e schema.Effect) bool {
+		return e.Kind == schema.PutShortage && len(e.Shortage.Asked) == 0 || e.Kind == schema.PutRequest && len(e.RequestRow.Asked) == 0
+	})
+}
+
+// askedIn returns the first choices that a refusal has left unfilled. A fill whose request had changed leaves none, but
+// counts if its crew had been given slots.
 func askedIn(res *schema.Result) []schema.Slot {
 	for i := range res.Effects {
 		switch e := &res.Effects[i]; {
@@ -341,6 +370,8 @@ func askedIn(res *schema.Result) []schema.Slot {
 			return e.Shortage.Asked
 		case e.Kind == schema.PutRequest && len(e.RequestRow.Asked) > 0:
 			return e.RequestRow.Asked
+		case e.Kind == schema.PutNotice && res.Cause == schema.CauseChanged:
+			return e.Notice.Was(nil)
 		}
 	}
 	return nil

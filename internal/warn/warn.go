@@ -70,9 +70,8 @@ func OfBooking(view state.Reader, id string) (warnings []Warning) {
 	if row.Status != schema.StatusActive {
 		return nil
 	}
-	if w := OfIncident(view, row.Incident); w != nil {
-		w.Bookings = []string{id}
-		warnings = append(warnings, *w)
+	if warnings = OfIncident(view, row.Incident); warnings != nil {
+		warnings[0].Bookings = []string{id}
 	}
 	for _, s := range row.Slots {
 		unit, _, _ := view.Resource(s.Resource)
@@ -208,14 +207,14 @@ func spellExcess(view state.Reader, w Warning, l *register.Limit) Warning {
 func moment(m schema.Minute) string { return m.Time().Format(time.RFC3339) }
 
 // OfIncident warns of a label that names no registered incident. An agency that registers none gets no such warning.
-func OfIncident(view state.Reader, name string) *Warning {
+func OfIncident(view state.Reader, name string) []Warning {
 	if strings.TrimSpace(name) == "" || len(view.Incidents()) == 0 || view.Incident(name) != nil {
 		return nil
 	}
 	view.Spend(workPerIncident * len(view.Incidents()))
-	w := &Warning{Kind: UnknownIncident, Text: fmt.Sprintf("The incident %q is not registered.", name), Nearest: nearestNames(view.Incidents(), name)}
+	w := Warning{Kind: UnknownIncident, Text: fmt.Sprintf("The incident %q is not registered.", name), Nearest: nearestNames(view.Incidents(), name)}
 	if len(w.Nearest) > 0 {
 		w.Text += " Did you mean " + strings.Join(w.Nearest, " or ") + "?"
 	}
-	return w
+	return []Warning{w}
 }

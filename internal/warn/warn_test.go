@@ -95,7 +95,7 @@ func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
 func TestAnUnknownIncidentGetsTheNearestNames(t *testing.T) {
 	o := newOffice(t)
 	if w := OfIncident(o, "Ceder"); w != nil {
-		t.Errorf("an agency without incidents is warned: %v", w.Text)
+		t.Errorf("an agency without incidents is warned: %v", w[0].Text)
 	}
 	for _, name := range []string{"Cedar", "Cedar Creek", "Cider", "Pine Gulch"} {
 		o.register(name, 44)
@@ -103,7 +103,7 @@ func TestAnUnknownIncidentGetsTheNearestNames(t *testing.T) {
 	for label, want := range map[string][]string{
 		"Ceder": {"Cedar", "Cider"}, "cedra": {"Cedar"}, "Pine": {"Pine Gulch"}, "Cedar Crek": {"Cedar Creek", "Cedar"}, "Juniper": nil,
 	} {
-		if w := OfIncident(o, label); w == nil || !reflect.DeepEqual(w.Nearest, want) {
+		if w := OfIncident(o, label); w == nil || !reflect.DeepEqual(w[0].Nearest, want) {
 			t.Errorf("%s gets %+v, want %q", label, w, want)
 		}
 	}

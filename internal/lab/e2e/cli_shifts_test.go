@@ -36,7 +36,7 @@ func TestImportBooksWhatIsFreeAndNothingTwice(t *testing.T) {
 	u.save("plan.csv", fmt.Sprintf("resource,start,end,incident,owner\nt-14,%[1]s 06:00,%[1]s 18:00,Cedar,e41\nT-22,%[1]s 06:00,%[1]s 18:00,Cedar,\nT-99,%[1]s 06:00,%[1]s 18:00,Cedar,\nT-31,%[1]s 06:00,%[1]s 18:00,Pine,\n", day))
 	load := "import " + u.home + "/plan.csv"
 	for _, flag := range []string{" --dry-run", " --all-or-none"} {
-		u.expect(load+flag, 3, "line 3, T-22 .* held by rival:1", "line 4, .* no such resource", "2 are free")
+		u.expect(load+flag, 3, "line 3, T-22 .* held by rival:1", "line 4, .* not in the fleet", "2 are free")
 		u.expect("list --incident Cedar", 0, `OWNER\n$`)
 	}
 	u.expect(load+" --wait", 3, "2 booked. All are final", "2 of the 4 rows can't be booked")
@@ -71,7 +71,7 @@ func TestADryRunNamesRowsThatAreHeldOrArchived(t *testing.T) {
 	u.expect("archive --before "+inDays(-30)+" --yes", 0)
 	u.expect("hold put ridge camp-1 "+inDays(1)+"T00:00/"+inDays(5)+"T00:00 t-22 --always --wait", 0)
 	u.save("plan.csv", fmt.Sprintf("resource,start,end\nT-14,%[1]s 06:00,%[1]s 18:00\nT-22,%[2]s 06:00,%[2]s 18:00\nT-22,%[3]s 06:00,%[3]s 18:00\n", inDays(-40), inDays(2), inDays(6)))
-	u.expect("import "+u.home+"/plan.csv --dry-run", 3, "line 2, .* archived", "line 3, .* ridge keeps it for camp-1", "1 are free")
+	u.expect("import "+u.home+"/plan.csv --dry-run", 3, "line 2, .* archived", "line 3, .* on hold for camp-1, by ridge", "1 are free")
 }
 
 func TestEndingAnIncidentAsksFirstAndKeepsWhatWasWorked(t *testing.T) {

@@ -112,7 +112,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	case b.status == active && w.movedTo != nil && b.request != "":
 		w.movedTo = nil
 		m.setWant(key, w)
-	case b.status == active, !wants, cause == client.Filled && (elsewhere && meant.owner != b.owner || repeats):
+	case b.status == active, !wants, cause == client.Filled && (elsewhere && meant.owner != b.owner || repeats || strings.HasPrefix(b.request, "shift:")):
 	case cause == client.Filled && elsewhere:
 		key = m.keyOf(&b.booking, meant)
 		as := listedAs(b, cause)
