@@ -17,8 +17,10 @@ A write that would first try such time queues. For its fallbacks the units go in
 
 - **Queue every write that its camp has refused for more than a clash.** It queued plain clashes too, since the recorded answer did not tell them apart. With guarded time and request numbers, the cases that we know don't need it.
 - **Queue behind any waiting `put_hold`.** That queued writes behind a hold that had been released. Only another site's hold that is still in the view counts.
-- **Guard the slots of cancelled bookings too,** by deleting the short cut in `appendGivenBack`. That mends [a third crew's loss](../known-bugs/rules/urgent_book_of_a_cancelled_slot_costs_a_third_crew_its_unit.py), which a tester (a model) found. But 24.0% of the crowded test's urgent books then wait, and `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` fails, so the bug is open. The next thing to try is to keep the short cut only for a book with no fallback and no divert.
-- One test of dependence for `AsUrgent` and `DependsOn` was not tried, for lack of time. The second reads the committed state alone, and the first needs the backlog's slots.
+- **Guard the slots of all cancelled bookings.** That mends [a third crew's loss](bugs/an-urgent-book-of-a-cancelled-slot-cost-a-third-crew.md). But 24.0% of the crowded test's urgent books then wait, and `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` fails. Sparing only books without fallbacks failed it too, and so did asking whether any write between the book and its cancel has a unit of that kind. That write's aircraft was 520 km away. The camp now asks whether a fallback could reach the unit.
+- **Have the primary decline whatever the camp has not vouched for under a limit.** That would also decline a copy that has passed nothing. The hint has a sum of the camp's limits instead.
+
+Which ids a write builds on is one list, `buildsOn`, for `AsUrgent` and `DependsOn`. The rest stays apart on purpose: the primary also makes a write wait for what is in its slots, and an urgent one is meant to pass that.
 
 ## What it costs
 
@@ -26,14 +28,14 @@ The counts are of 10,800 random urgent books behind 900 waiting writes on 30 uni
 
 | | before | after |
 |-|-|-|
-| Queued at the camp | 153 | 524 |
-| Declined at the primary | 1,145 | 1,157 |
-| All that wait | 12.0% | 15.6% |
+| Queued at the camp | 153 | 1,047 |
+| Declined at the primary | 1,145 | 1,430 |
+| All that wait | 12.0% | 22.9% |
 | To index 200,000 waiting writes, in slices | 0.15 s | 0.4 s |
 | To judge one urgent book behind them, under the replica's lock | 0.2 to 0.4 ms | 10 to 15 ms, or 18 to 20 with a limit on all 5,000 units |
 
-The times are the best of 20 or more, on an overloaded machine. The index takes 32 more bytes for each waiting slot. Under a duty limit, every urgent book of a unit with waiting hours in reach queues, however few they are; we did not count those. A real return was not timed.
+Before cancelled bookings and changed units counted, 15.6% waited. The times are from then, and are the best of 20 or more, on an overloaded machine. The index takes 32 more bytes for each waiting slot. Under a duty limit, every urgent book of a unit with waiting hours in reach queues, however few they are; we did not count those. A real return was not timed.
 
 ## What is left
 
-The camp can't guard against a limit that it has not heard of, or one that binds a unit only since a waiting write changed its kind or tags. Nor does it know which fallback a waiting write will need.
+The camp can't guard against a limit that binds a unit only since another site has changed its kind or tags. Nor does it know which fallback a waiting write will need after a plain clash.

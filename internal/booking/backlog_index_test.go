@@ -13,6 +13,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
+	"emberline/internal/state"
 )
 
 // A plainBacklog answers each question by reading all its waiting writes.
@@ -119,7 +120,7 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 	met := map[bool]int{}
 	for seed := range uint64(150) {
 		rng, p := rand.New(rand.NewPCG(seed, 0)), newPlainBacklog()
-		b, names, most := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
+		b, names, most := Backlog{Committed: state.New(), Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
 		for step := range 40 {
 			s := bayou.Stream(1 + rng.IntN(4))
 			for range rng.IntN(most) {
@@ -158,7 +159,7 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 			r.By = schema.Author{Name: fmt.Sprint("crew", i%crews), Rights: schema.Crew}
 			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
 		}
-		b := Backlog{Writes: p, Index: new(BacklogIndex)}
+		b := Backlog{Committed: state.New(), Writes: p, Index: new(BacklogIndex)}
 		if b.Index.Update(p, 1000); p.reads != 1000 {
 			t.Errorf("a step of 1,000 has read %d", p.reads)
 		}

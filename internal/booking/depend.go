@@ -2,7 +2,7 @@ package booking
 
 import (
 	"cmp"
-	"slices"
+	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking/condition"
@@ -55,18 +55,24 @@ func (l *rowList) addBooking(r state.Reader, id string) {
 	}
 }
 
-// addNamed adds the same for all that a request names, and its author's own changes of those.
-func (l *rowList) addNamed(r state.Reader, req *Request) {
-	for _, id := range req.named() {
-		l.addBooking(r, id)
-		l.add(ownedRow, ownedBy(id, req.By.Name))
+// buildsOn returns the ids whose writes the request with some id must not pass: all that it names, the book that is its
+// request, and the booking that fills that in a view. Urgent writes go by the same list.
+func (r *Request) buildsOn(view state.Reader, id string) []string {
+	ids := r.named()
+	if strings.Contains(r.Number, ":") {
+		ids = append(ids, r.Number)
 	}
+	if rival, fills := r.rival(view, id); fills {
+		ids = append(ids, rival)
+	}
+	return ids
 }
 
-// addRival adds the booking that fills a write's request now, and may be about to end.
-func (l *rowList) addRival(r state.Reader, id string, req *Request) {
-	if rival, fills := req.rival(r, id); fills {
-		l.addBooking(r, rival)
+// addBookings adds what may make or change some, and an author's own changes of those.
+func (l *rowList) addBookings(r state.Reader, ids []string, author string) {
+	for _, id := range ids {
+		l.addBooking(r, id)
+		l.add(ownedRow, ownedBy(id, author))
 	}
 }
 
@@ -193,11 +199,7 @@ const neededRowsMax = 2 * NeedsMax * FallbacksMax * DivertMax
 func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 	switch req.Op {
 	case Book, Amend:
-		l.addNamed(r, req)
-		l.addRival(r, write, req)
-		if id := req.anothersID(); id != "" && !r.Standing(id).Taken {
-			l.add(freeRow, id)
-		}
+		l.addBookings(r, req.buildsOn(r, write), req.By.Name)
 		if req.AtIncident || len(r.Limits())+len(r.Incidents()) > 0 {
 			l.add(registerRow, registerRowID)
 		}
@@ -205,14 +207,13 @@ func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 			l.addNeed(r, req, i)
 		}
 	case Cancel, Release:
-		l.addNamed(r, req)
-		l.addRival(r, write, req)
+		l.addBookings(r, req.buildsOn(r, write), req.By.Name)
 	case Plan:
 		for i := range req.Steps {
 			if s := &req.Steps[i]; len(*l) < neededRowsMax {
 				l.addNeeded(r, s.ID, &s.Request)
 			} else {
-				l.addNamed(r, &s.Request)
+				l.addBookings(r, s.named(), s.By.Name)
 			}
 		}
 		for _, text := range req.Conditions {
@@ -293,7 +294,7 @@ func (l *rowList) addSession(req *Request) {
 // addNeed adds what decides whether a need gets the slot that it was shown. If it had no answer, any that it names may be the one.
 func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
 	n := &req.Needs[i]
-	searches := slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() })
+	searches := n.searches()
 	if l.add(resourceRow, n.Resource); searches {
 		l.add(placeRow, n.Resource)
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 // An express copy carries a hint about the waiting writes that it passes. The primary declines the copy in two cases:
-// it would be rejected though those writes may free a slot for it, or it would get a unit that they take out of service
-// or on which they have guarded time.
+// it would be rejected though those writes may free a slot for it, or it would get time that they may rule out. They may
+// change its unit, have guarded time there, or have hours under a duty limit that their camp has not heard of.
 // The ordinary copy then decides in its turn. The primary can't wait instead, since it can't tell a camp that is cut off
 // from one that is gone. See journal/urgent-books-take-what-is-free.md.
 
@@ -27,6 +27,10 @@ type passed struct {
 	fingerprints string
 	// tooMany is set if those would be more than fingerprintsMax. The writes may then act on anything.
 	tooMany bool
+
+	// hours has the last write of each stream that asks for slots, and limits is the sumOfLimits that the camp has guarded those by.
+	hours  bayou.Vector
+	limits uint32
 }
 
 const fingerprintsMax = 1024
@@ -70,10 +74,16 @@ func (r *Request) freesOf() []string {
 }
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog has no such writes.
-func (b *Backlog) passedHint(id string, broken []string, guarded ...guardedSlot) string {
+func (b *Backlog) passedHint(id string, unfit []string, guarded ...guardedSlot) string {
 	var present [noFingerprint + 1]bool
-	last := bayou.Vector{}
+	last, hours := bayou.Vector{}, bayou.Vector{}
 	for stream, s := range b.Index.streams {
+		for _, c := range slices.Backward(s.shown) {
+			if b.Writes.Find(bayou.Name{Stream: stream, Seq: c.seq}).ID != id {
+				hours[stream] = c.seq
+				break
+			}
+		}
 		for _, k := range slices.Backward(s.frees) {
 			if last[stream] == 0 {
 				if b.Writes.Find(bayou.Name{Stream: stream, Seq: s.seqOf(k)}).ID == id {
@@ -88,43 +98,70 @@ func (b *Backlog) passedHint(id string, broken []string, guarded ...guardedSlot)
 		last[g.by.Stream] = max(last[g.by.Stream], g.by.Seq)
 		present[fingerprintOf(fold.Key(g.Resource))] = true
 	}
-	if len(last) == 0 {
+	if len(last)+len(hours) == 0 {
 		return ""
 	}
-	for _, unit := range broken {
+	for _, unit := range unfit {
 		present[fingerprintOf(fold.Key(unit))] = true
 	}
-	var hint, fingerprints []byte
+	var fingerprints []byte
 	for m := range noFingerprint {
 		if present[m] {
 			fingerprints = binary.BigEndian.AppendUint16(fingerprints, uint16(m))
 		}
 	}
-	if len(fingerprints) <= 2*fingerprintsMax {
-		hint = schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(fingerprints))))
+	if len(fingerprints) > 2*fingerprintsMax {
+		for stream, seq := range hours {
+			last[stream] = max(last[stream], seq)
+		}
+		return string(appendVector(nil, last))
 	}
-	hint = binary.AppendUvarint(hint, uint64(len(last)))
-	for _, s := range slices.Sorted(maps.Keys(last)) {
-		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
+	hint := appendVector(schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(fingerprints)))), last)
+	if len(hours) > 0 { // release 0.4.0 reads no further
+		hint = binary.AppendUvarint(appendVector(hint, hours), uint64(sumOfLimits(b.Committed)))
 	}
 	return string(hint)
 }
 
-// readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the fingerprints last, and takes those of bookings from their own ids.
-func readPassed(hint string) passed {
-	p, in, fingerprintsFirst := passed{last: bayou.Vector{}}, schema.ReadRow(hint), strings.HasPrefix(hint, "\x00")
-	if fingerprintsFirst {
-		in.Byte()
-		inner := schema.ReadRow(in.Text())
-		p.fingerprints = inner.Text()
+func appendVector(b []byte, v bayou.Vector) []byte {
+	b = binary.AppendUvarint(b, uint64(len(v)))
+	for _, s := range slices.Sorted(maps.Keys(v)) {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s)), v[s])
 	}
-	for range in.Count(len(hint)) {
+	return b
+}
+
+func readVector(in *schema.RowReader) bayou.Vector {
+	v := bayou.Vector{}
+	for range in.Count(len(in.Rest())) {
 		stream := bayou.Stream(in.Uint64())
-		p.last[stream] = in.Uint64()
+		v[stream] = in.Uint64()
 	}
-	if !fingerprintsFirst {
-		p.fingerprints, p.tooMany = in.Rest(), in.Rest() == ""
+	return v
+}
+
+// sumOfLimits is the same for two states with the same duty limits.
+func sumOfLimits(r state.Reader) (sum uint32) {
+	for _, l := range r.Limits() {
+		sum += sumOf(l.Row())
 	}
+	return sum
+}
+
+// readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the fingerprints last, and takes those of bookings from their own ids.
+func readPassed(hint string) (p passed) {
+	in := schema.ReadRow(hint)
+	if !strings.HasPrefix(hint, "\x00") {
+		p.last = readVector(&in)
+		if p.fingerprints, p.tooMany = in.Rest(), in.Rest() == ""; p.tooMany {
+			p.hours = p.last
+		}
+		return p
+	}
+	in.Byte()
+	inner := schema.ReadRow(in.Text())
+	p.fingerprints, p.last = inner.Text(), readVector(&in)
+	p.hours, p.limits = readVector(&in), in.Uint32()
 	return p
 }
 
@@ -140,15 +177,15 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	p := readPassed(hint)
-	if !p.waits(r) || !p.mayHelp(r, w.ID, req, &res) && !p.mayBreak(req, &res) {
-		return ""
+	if waits(r, p.last) && (p.mayHelp(r, w.ID, req, &res) || p.mayBreak(req, &res)) || waits(r, p.hours) && p.mayPassLimit(r, req, &res) {
+		return (&schema.Result{Outcome: schema.Declined, By: res.By, At: res.At}).Encode()
 	}
-	return (&schema.Result{Outcome: schema.Declined, By: res.By, At: res.At}).Encode()
+	return ""
 }
 
-// waits reports whether some of the writes have yet to commit.
-func (p *passed) waits(r state.Reader) bool {
-	for stream, seq := range p.last {
+// waits reports whether some writes have yet to commit.
+func waits(r state.Reader, last bayou.Vector) bool {
+	for stream, seq := range last {
 		if seq > r.Passed(uint64(stream)) {
 			return true
 		}
@@ -192,7 +229,7 @@ func (p *passed) mayEnd(r state.Reader, booking string) bool {
 	return p.has(clientOf(booking)) || p.has(r.Standing(booking).Owner) || p.has(booking)
 }
 
-// mayBreak reports whether a request gets time that it was not shown on a unit which the writes may take out of service, or
+// mayBreak reports whether a request gets time that it was not shown on a unit which the writes may rule out, or
 // have guarded time on. Its camp has seen to the units that it names first, unless it has lost one, or what it asks to keep.
 func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
 	lost := needCauses[res.Cause] && !(req.Op == Amend && res.Cause == schema.CausePast) || req.keepsSlots()
@@ -201,6 +238,13 @@ func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
 	}
 	fresh := since(without(res.Slots(), req.Shown.Slots), schema.Minute(res.At/60)+1)
 	return slices.ContainsFunc(fresh, func(s schema.Slot) bool { return (lost || s.Choice != 0) && p.has(fold.Key(s.Resource)) })
+}
+
+// mayPassLimit reports whether a request adds time to a unit with a duty limit, though its camp knew other limits than are in force.
+func (p *passed) mayPassLimit(r state.Reader, req *Request, res *schema.Result) bool {
+	row, _ := r.Row(req.Booking)
+	return res.Outcome == schema.Booked && req.Override == "" && p.limits != sumOfLimits(r) &&
+		slices.ContainsFunc(without(res.Slots(), row.Slots), func(s schema.Slot) bool { return len(r.LimitsOn(nil, s.Resource)) > 0 })
 }
 
 func (p *passed) has(name string) bool {

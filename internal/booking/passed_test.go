@@ -82,6 +82,7 @@ func (a *longAbsence) atCamp(id string, r Request) {
 	a.rules.Offer(a.view, bayou.Name{Stream: 2, Seq: uint64(len(a.backlog.streams[2]) + 1)}, id, &r, Setting{Reach: CutOff})
 	a.backlog.add(2, id, r.Encode())
 	w := a.backlog.streams[2][len(a.backlog.streams[2])-1]
+	w.Stamp = bayou.Stamp(w.Seq)
 	result, _ := a.rules.Decide(a.view, w)
 	a.view.Apply(2, w.Seq, id, result)
 }
@@ -154,8 +155,8 @@ func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnitOrTimeGivenBack
 				}
 			} else if got, declined := a.decide(w); got.Resource != "" {
 				_, tentative, _ := a.view.Resource(got.Resource)
-				if met[fmt.Sprint("booked, declined: ", declined)]++; declined && !isBroken(got) && !givenBack.has(schema.Slot{Resource: got.Resource, Window: r.span()}) ||
-					!declined && (isBroken(got) && tentative && a.stillBreaks(got.Resource) || givenBack.has(got)) {
+				if met[fmt.Sprint("booked, declined: ", declined)]++; declined && !isBroken(got) && !(tentative && r.searches()) && !givenBack.has(schema.Slot{Resource: got.Resource, Window: r.span()}) ||
+					!declined && (isBroken(got) && tentative && a.stillBreaks(got.Resource) || givenBack.guards(got)) {
 					t.Fatalf("seed %d: %+v would get %v, and is declined: %t", seed, needs, got, declined)
 				}
 			} else if met[fmt.Sprint("rejected, declined: ", declined)]++; !declined && len(r.Shown.Slots) > 0 {
@@ -184,23 +185,28 @@ type askedSlots []askedSlot
 
 type askedSlot struct {
 	schema.Slot
-	seq uint64
+	seq     uint64
+	guarded bool // or else it is a cancelled book's, and may be free to take
+}
+
+func (asked askedSlots) guards(s schema.Slot) bool {
+	return slices.ContainsFunc(asked, func(o askedSlot) bool { return o.guarded && o.Clashes(s) })
 }
 
 func (asked askedSlots) has(s schema.Slot) bool {
 	return slices.ContainsFunc(asked, func(o askedSlot) bool { return o.Clashes(s) })
 }
 
-// givenBack returns the time that waiting writes were granted, and that their bookings have since given up for other time.
+// givenBack returns the time that waiting writes were granted, and that their bookings have since given up. It leaves out a cancelled book without fallbacks.
 func (a *longAbsence) givenBack() (asked askedSlots) {
 	for _, w := range a.backlog.streams[2] {
 		var r Request
 		if r.Decode(w.Body) != nil {
 			continue
 		}
-		if now, _ := a.view.Row(cmp.Or(r.Booking, w.ID)); len(now.Slots) > 0 {
+		if now, _ := a.view.Row(cmp.Or(r.Booking, w.ID)); len(now.Slots) > 0 || r.Op == Amend || r.Op == Book && len(r.Needs[0].Else) > 0 {
 			for _, s := range without(r.Shown.Slots, now.Slots) {
-				asked = append(asked, askedSlot{s, w.Seq})
+				asked = append(asked, askedSlot{s, w.Seq, len(now.Slots) > 0 || r.Op == Amend})
 			}
 		}
 	}

@@ -138,11 +138,16 @@ func LacksPlace(needs []Need) bool {
 func (r *Request) incidentPlace(view state.Reader) *geo.Point {
 	if len(view.Incidents()) == 0 {
 		return nil
-	} else if r.Op == Book || r.Sets&IncidentPart != 0 {
-		return placeOf(view, r.Incident)
+	}
+	return placeOf(view, r.incident(view))
+}
+
+func (r *Request) incident(view state.Reader) string {
+	if r.Op == Book || r.Sets&IncidentPart != 0 {
+		return r.Incident
 	}
 	row, _ := view.Row(r.Booking)
-	return placeOf(view, row.Incident)
+	return row.Incident
 }
 
 func placeOf(view state.Reader, incident string) *geo.Point {

@@ -8,7 +8,9 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/schema"
+	"emberline/internal/schema/geo"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // An express copy may cost a waiting write a slot for which both ask, and nothing else. This file finds what else it could
@@ -23,11 +25,15 @@ func numberTopic(number string) string {
 
 func incidentTopic(incident string) string { return "\x00incident " + fold.Key(incident) }
 
-// topics returns the request numbers that a write gives, the incidents into which it moves a request, and whether it sets a limit.
+func placeTopic(incident string) string { return "\x00place " + fold.Key(incident) }
+
+// topics returns the request numbers that a write gives, the incidents into which it moves a request or that it registers, and whether it sets a limit.
 func (r *Request) topics() (topics []string) {
 	switch {
 	case r.Op == PutLimit:
 		return []string{limitsTopic}
+	case r.Op == PutIncident:
+		return []string{placeTopic(r.Registration.Name)}
 	case r.Op == Book && r.Number != "":
 		return []string{numberTopic(r.Number)}
 	case r.Op == Amend && r.Sets&IncidentPart != 0:
@@ -49,13 +55,8 @@ func (b *Backlog) hasTopic(topic, id string) bool {
 	return false
 }
 
-// sharesRequest says why a write must queue if a waiting one may fill, free or have made its request.
+// sharesRequest says why a write must queue if a waiting one may be for its request, though no view has that as its booking.
 func (b *Backlog) sharesRequest(id string, req *Request) (why string) {
-	if rival, fills := req.rival(b.Committed, id); fills && b.isUnsettled(rival, id, req) {
-		return dependsOn(rival)
-	} else if rival, fills := req.rival(b.Tentative, id); fills && b.othersName(rival, id) {
-		return dependsOn(rival)
-	}
 	number, incident := req.Number, req.Incident
 	meant := number
 	if row, _ := b.Committed.Row(req.Booking); req.Op == Book && number != "" {
@@ -93,11 +94,16 @@ func (b *Backlog) holdsForAnother(req *Request) bool {
 	return slices.ContainsFunc(b.Tentative.Holds(), func(h *state.Hold) bool { return h.Tentative && h.Site != req.Site && h.Overlaps(req.span()) })
 }
 
+// movesItsIncident reports whether a waiting write may change the place from which a request searches.
+func (b *Backlog) movesItsIncident(id string, req *Request) bool {
+	return req.searches() && b.hasTopic(placeTopic(req.incident(b.Committed)), id)
+}
+
 // A guardedSlot is time that an express copy must leave alone for the sake of a waiting write, though the two don't clash there.
 type guardedSlot struct {
 	schema.Slot
 	by      bayou.Name
-	booking string // that has given it back; or else it is within a duty limit's reach of the write's hours
+	booking string // that has given it back; or else the write bears on a duty limit there
 }
 
 // guardedDuring returns those that overlap a window, for an urgent write with some id.
@@ -109,6 +115,15 @@ func (b *Backlog) guardedDuring(id string, w schema.Window) (guarded []guardedSl
 		}
 	}
 	limited, reaches := len(b.Tentative.Limits()) > 0, map[unique.Handle[string]]schema.Minute{}
+	for n, c := range b.unitChanges {
+		if !limited {
+			break
+		} else if c.puts {
+			if unit, _ := b.Tentative.Spelling(c.unit.Value()); b.isNewlyLimited(unit) || !b.InView(n) {
+				guarded = append(guarded, guardedSlot{Slot: schema.Slot{Resource: unit, Window: w}, by: n})
+			}
+		}
+	}
 	for n, c := range b.shownSlots {
 		reach, known := reaches[c.unit]
 		if limited && !known {
@@ -128,13 +143,21 @@ func (b *Backlog) guardedDuring(id string, w schema.Window) (guarded []guardedSl
 	return guarded
 }
 
+// isNewlyLimited reports whether a limit binds a unit only since waiting writes have changed its kind or its tags.
+func (b *Backlog) isNewlyLimited(unit string) bool {
+	had := b.Committed.LimitsOn(nil, unit)
+	return slices.ContainsFunc(b.Tentative.LimitsOn(nil, unit), func(l *register.Limit) bool {
+		return !slices.ContainsFunc(had, func(o *register.Limit) bool { return o.ID == l.ID })
+	})
+}
+
 func (b *Backlog) spelling(c *shownSlot) string {
 	unit, _ := b.Tentative.Spelling(c.unit.Value())
 	return unit
 }
 
 // appendGivenBack adds what a later edit has given back of a shown slot, or may have. The write still asks for that, and would
-// lose with it the time that its booking has left.
+// lose with it the time that its booking has left. Or it would keep or take another unit, which a later write counts on.
 func (b *Backlog) appendGivenBack(guarded []guardedSlot, id string, n bayou.Name, c *shownSlot) []guardedSlot {
 	var req Request
 	w := b.Writes.Find(n)
@@ -148,14 +171,51 @@ func (b *Backlog) appendGivenBack(guarded []guardedSlot, id string, n bayou.Name
 	}
 	if b.Whole {
 		now, _ := b.Tentative.Row(booking)
-		if gone = without(gone, now.Slots); len(now.Slots) == 0 && len(req.Steps) == 0 {
-			return guarded // it has nothing to lose
+		plain := req.Op == Book && len(req.Divert) == 0 && !slices.ContainsFunc(req.Needs, func(n Need) bool { return len(n.Else) > 0 })
+		if gone = without(gone, now.Slots); len(now.Slots) == 0 && plain {
+			return guarded // it would only be rejected, and has nothing to lose
 		}
 	}
 	for _, s := range gone {
 		guarded = append(guarded, guardedSlot{s, n, booking})
 	}
 	return guarded
+}
+
+// fallsBackHarmlessly reports whether a slot was shown to a book that has since been cancelled, and no write between the two
+// has time that its fallbacks could take. The hint does without this, since it reads the whole index.
+func (b *Backlog) fallsBackHarmlessly(g *guardedSlot) bool {
+	var req Request
+	book := b.Writes.Find(g.by)
+	if now, _ := b.Tentative.Row(g.booking); !b.Whole || len(now.Slots) > 0 || req.Decode(book.Body) != nil || req.Op != Book || len(req.Divert) > 0 {
+		return false
+	}
+	end, span := book.Stamp, req.span()
+	for n := range b.naming(g.booking) {
+		end = max(end, b.Writes.Find(n).Stamp)
+	}
+	for n, c := range b.shownSlots {
+		if c.Overlaps(span) && n != g.by && req.mayFallBackTo(b.Tentative, b.spelling(c)) {
+			if stamp := b.Writes.Find(n).Stamp; book.Stamp <= stamp && stamp <= end {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (r *Request) mayFallBackTo(view state.Reader, id string) bool {
+	unit, _, _ := view.Resource(id)
+	return slices.ContainsFunc(r.Needs, func(n Need) bool {
+		return slices.ContainsFunc(n.Else, func(f Fallback) bool {
+			if !f.Searches() {
+				return fold.Same(cmp.Or(f.Resource, n.Resource), id)
+			}
+			asked, _ := n.askedAt(view)
+			near := cmp.Or(f.Near, r.incidentPlace(view), &asked)
+			return fold.Same(f.Kind, unit.Kind) && near.Vector().DistanceTo(unit.At.Vector()) <= geo.Reach(f.WithinM)
+		})
+	})
 }
 
 // wantsGuarded says why a request must queue if it would first try guarded time that its booking lacks. The primary sees to its fallbacks.
@@ -172,10 +232,11 @@ func (b *Backlog) wantsGuarded(req *Request, guarded []guardedSlot) (why string)
 	for _, g := range guarded {
 		if !slices.ContainsFunc(wanted, g.Clashes) {
 			continue
-		} else if g.booking != "" {
+		} else if g.booking == "" {
+			return "it depends on a waiting write, which bears on the duty limits of " + g.Resource
+		} else if !b.fallsBackHarmlessly(&g) {
 			return dependsOn(g.booking)
 		}
-		return "it depends on a waiting write, which has hours of " + g.Resource + " under a duty limit"
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ func (d *desk) hurries(id string, r Request, want string) {
 	waiting := newPlainBacklog()
 	for _, w := range d.waiting {
 		waiting.add(w.Stream, w.ID, w.Body)
+		waiting.streams[w.Stream][w.Seq-1].Stamp = bayou.Stamp(w.Seq)
 	}
 	r.Site, r.Accepted = d.site, uint32(d.now)*60
 	rules, ordinary := Rules{}, next(d.view, d.stream)
@@ -97,6 +98,62 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			camp.hurries("u:2", wants("BA200-300"), "declined")
 			camp.hurries("u:3", wants("C200-300"), "booked C200-300")
 			camp.hurries("u:4", judgedAnew(wants("A100-150")), "booked A100-150") // a plain clash
+		},
+		"nor that of a cancelled booking which would then have taken another unit": func(f *fire) {
+			f.do("a:1", wants("A100-200"), "booked A100-200")
+			f.do("a:2", wants("A500-600"), "booked A500-600")
+			camp := f.leave("camp")
+			camp.send("a:3", wants("B100-200").of("a:1"), "booked B100-200")
+			camp.send("a:4", wants("BC300-400"), "booked B300-400")
+			camp.send("hq:1", takingFrom("a:2", "A500-550").with(func(r *Request) { r.Needs = append(r.Needs, wants("B500-600").Needs...) }), "booked A500-550+B500-600")
+			camp.send("b:1", wants("A100-200", "C300-400", "A550-600").from(ben), "booked A100-200+C300-400+A550-600")
+			for _, id := range []string{"a:1", "a:4", "hq:1"} {
+				camp.send("end-"+id, cancelOf(id).from(dispatcher), "applied")
+			}
+			for _, need := range []string{"B100-200", "B300-400", "B500-600"} {
+				camp.hurries("u:1", wants(need), "queued")
+			}
+			camp.send("a:5", wants("BC700-800"), "booked B700-800")
+			camp.send("b:2", wants("A700-800").from(ben), "booked A700-800")
+			camp.send("a:6", cancelOf("a:5"), "applied")
+			camp.send("b:3", wants("C700-800").from(ben), "booked C700-800")
+			camp.hurries("u:2", wants("B700-800"), "booked B700-800") // nobody has had its fallback meanwhile
+		},
+		"its search gets no unit that one has moved or changed": func(f *fire) {
+			nearest := Fallback{Kind: "tender", WithinM: 1000, Near: new(geo.PointAt(44, -121))}
+			search := Request{Op: Book, By: ana, Needs: []Need{{Window: schema.Window{Start: 60, End: 120}, Else: []Fallback{nearest}}}}
+			for _, change := range []Request{
+				{Op: Move, Resource: schema.Resource{ID: "A", At: atOtherFire}},
+				{Op: Put, Resource: schema.Resource{ID: "a", Kind: "engine", InService: true, At: *nearest.Near}},
+			} {
+				camp := f.leave("camp")
+				camp.send("hq:1", change.from(dispatcher), "applied")
+				camp.hurries("u:1", search, "declined")
+				camp.hurries("u:2", wants("A60-120"), "booked A60-120")
+			}
+		},
+		"nor is it made from the old place of an incident": func(f *fire) {
+			f.do("hq:1", registering("Cedar", geo.PointAt(44, -121), 0), "applied")
+			camp := f.leave("camp")
+			camp.send("hq:2", registering("cedar", atOtherFire, 0), "applied")
+			camp.hurries("u:1", orAnyTender("A60-120").in("Cedar"), "queued")
+			camp.hurries("u:2", orAnyTender("A60-120").in("Pine"), "booked A60-120")
+			camp.hurries("u:3", wants("A60-120").in("Cedar"), "booked A60-120")
+		},
+		"it passes no limit that binds a unit only since one has changed it": func(f *fire) {
+			f.do("limit:1", limiting("shift", 100, 300).with(func(r *Request) { r.Limit.Kind = "helicopter" }), "applied")
+			camp := f.leave("camp")
+			camp.send("hq:1", Request{Op: Put, By: dispatcher, Resource: schema.Resource{ID: "A", Kind: "helicopter", InService: true}}, "applied")
+			camp.hurries("u:1", judgedAnew(wants("A1000-1200")).with(func(r *Request) { r.Needs[0].Else = []Fallback{{Resource: "B"}} }), "queued")
+			camp.hurries("u:2", wants("B1000-1200"), "booked B1000-1200")
+		},
+		"nor one that its camp has not heard of": func(f *fire) {
+			idle, camp := f.leave("idle"), f.leave("camp")
+			camp.send("a:1", wants("A1000-1100"), "booked A1000-1100")
+			camp.hurries("u:1", wants("A1100-1160"), "booked A1100-1160")
+			f.do("limit:1", limiting("shift", 100, 300), "applied")
+			camp.hurries("u:2", wants("A1100-1160"), "declined")
+			idle.hurries("u:3", wants("A1100-1160"), "booked A1100-1160")
 		},
 		"it takes no covered slot by diverting the hold": func(f *fire) {
 			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{

@@ -155,13 +155,7 @@ func (m *Model) stepsOverLimit(steps []client.Entry, had map[*record][]slot) (fi
 
 // bears reports whether a unit's limits allow some added slots. Its calendar counts with some more slots, and without some others.
 func (m *Model) bears(resource string, added, own, uncounted []slot) bool {
-	unit, _ := m.fleet.get(resource)
-	for _, id := range slices.Sorted(maps.Keys(m.limits)) {
-		l := m.limits[id]
-		same := func(name string) bool { return m.fleet.fold(name) == m.fleet.fold(l.Kind+l.Tag) }
-		if l.Kind != "" && !same(unit.Kind) || l.Tag != "" && !slices.ContainsFunc(unit.Tags, same) {
-			continue
-		}
+	for _, l := range m.limitsOn(resource) {
 		most, per := minute(math.Round(l.Hours*60)), minute(math.Round(l.InHours*60))
 		if slices.ContainsFunc(added, func(o slot) bool { return m.busiest(o, per, own, uncounted) > most }) {
 			return false
@@ -169,6 +163,20 @@ func (m *Model) bears(resource string, added, own, uncounted []slot) bool {
 	}
 	return true
 }
+
+func (m *Model) limitsOn(resource string) (limits []*client.PutLimit) {
+	unit, known := m.fleet.get(resource)
+	for _, id := range slices.Sorted(maps.Keys(m.limits)) {
+		l := m.limits[id]
+		same := func(name string) bool { return m.fleet.fold(name) == m.fleet.fold(l.Kind+l.Tag) }
+		if known && (l.Kind == "" || same(unit.Kind)) && (l.Tag == "" || slices.ContainsFunc(unit.Tags, same)) {
+			limits = append(limits, l)
+		}
+	}
+	return limits
+}
+
+func (m *Model) isLimited(s slot) bool { return m.limitsOn(s.resource) != nil }
 
 // busiest counts the booked minutes in every window of some length that overlaps a slot, and returns the highest count.
 func (m *Model) busiest(s slot, per minute, own, uncounted []slot) (most minute) {

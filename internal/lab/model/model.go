@@ -209,7 +209,7 @@ func checkShown(e *client.Entry) error {
 	return nil
 }
 
-// decline takes an express copy that was left to its ordinary one. It must have been about to lose.
+// decline takes an express copy that was left to its ordinary one. It must have been about to lose, or to get time under a duty limit, which its camp may not know.
 func (m *Model) decline(e *client.Entry) error {
 	m.commit, m.touched, m.turnedDown = m.commit+1, m.touched[:0], nil
 	switch {
