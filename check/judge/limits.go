@@ -242,8 +242,9 @@ func (v view) judgeWarnings() {
 	}
 	for _, x := range v.Warnings {
 		v.expect(warnings, slices.ContainsFunc(w.limitsOn(x.Resource, head), func(l record.Limit) bool {
-			excess := load(w.calendar(x.Resource, head), x.Window) - minutes(l.Hours)
-			return l.ID == x.Limit && x.End-x.Start <= minutes(l.InHours) && excess > 0 && excess == minutes(x.Excess)
+			booked, total := w.calendar(x.Resource, head), minutes(l.Hours)+minutes(x.Excess)
+			worked := append(on(x.Resource, w.shownAndOver), booked...) // It may count hours that were worked under a lost booking.
+			return l.ID == x.Limit && x.End-x.Start <= minutes(l.InHours) && x.Excess > 0 && load(booked, x.Window) <= total && total <= load(worked, x.Window)
 		}), "%v has %+v, which is not so", v.Call, x)
 	}
 }
