@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/booking/condition"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -163,7 +164,7 @@ func length(m schema.Minute) string {
 func excesses(view state.Reader, unit string, during schema.Window, found finder) {
 	for _, l := range view.LimitsOn(nil, unit) {
 		reach := schema.DutyReach(during, l.Per, view.Season().Before)
-		load := schema.WorkloadOf(view.Booked(nil, unit, reach, "", nil), reach)
+		load := schema.WorkloadOf(booking.AppendLostHours(view.Booked(nil, unit, reach, "", nil), view, unit), reach)
 		if most, _ := load.Peak(during, l.Per); most <= l.Most {
 			continue
 		}
@@ -201,6 +202,13 @@ func spellExcess(view state.Reader, w Warning, l *register.Limit) Warning {
 	view.Spend(workPerWarning)
 	w.Text = fmt.Sprintf("%s is booked for %s hours in the %s from %s, which is %s more than the duty limit %s allows.",
 		w.Resource, (l.Most + w.Excess).Hours(), l.Per.Hours(), moment(w.Start), w.Excess.Hours(), l)
+	var booked schema.Minute
+	for _, stretch := range schema.WorkloadOf(view.Booked(nil, w.Resource, w.Window, "", nil), w.Window) {
+		booked += stretch.End - stretch.Start
+	}
+	if lost := l.Most + w.Excess - booked; lost > 0 {
+		w.Text += fmt.Sprintf(" That counts %s under bookings that were lost after their work had begun.", length(lost))
+	}
 	return w
 }
 

@@ -116,3 +116,22 @@ func all(view state.Reader, during schema.Window) []Warning {
 	warnings, _ := First(view, during, "", 100)
 	return warnings
 }
+
+func TestHoursThatWereWorkedUnderALostBookingCount(t *testing.T) {
+	o := newOffice(t)
+	o.do(booking.Request{Op: booking.PutLimit, Limit: &register.Limit{ID: "day", Kind: "tender", Most: 480, Per: 1440}})
+	flown := schema.Slot{Resource: "T", Window: schema.Window{Start: 1000, End: 1480}}
+	lost := booking.Request{Op: booking.Book, By: schema.Author{Name: "e41", Rights: schema.Crew}, Needs: []booking.Need{{Resource: "T", Window: flown.Window}}}
+	lost.Accepted, lost.Shown = 60, booking.Shown{Known: true, Slots: []schema.Slot{flown}}
+	later := o.book("", 1450, 1870)
+	o.rules.Tick(schema.Minute(1420).Time())
+	n := o.Head() + 1
+	result, _ := o.rules.Decide(o.Tables, &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "e41:1", Body: lost.Encode()})
+	if err := o.Apply(n, 2, 1, "e41:1", result); err != nil {
+		t.Fatal(err)
+	}
+	warnings := OfBooking(o, later)
+	if len(warnings) != 1 || warnings[0].Excess != 360 || !strings.Contains(warnings[0].Text, "That counts 7 hours under bookings that were lost") {
+		t.Errorf("the warnings are %+v", warnings)
+	}
+}
