@@ -147,6 +147,8 @@ func (c *fillCmd) bookAsNamed(ctx context.Context, d *desk, u client.Unfilled) (
 	for i, n := range u.Needs {
 		if len(c.Resources) > 0 {
 			n.Resource, n.Else = c.Resources[i], nil
+		} else if n.Resource != "" {
+			n.Else = nil
 		}
 		if n, ahead := stillToCome(n, d.reading.Now); ahead {
 			book.Needs = append(book.Needs, n)

@@ -35,7 +35,11 @@ func (f reachFlag) searchFor(ctx context.Context, d *desk, u *client.Unfilled, n
 	if i := slices.IndexFunc(u.Places, func(p client.Place) bool { return p.Resource == n.Resource }); i >= 0 {
 		near = &u.Places[i].Point
 	}
-	return client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: near, WithinKM: f.Within}, err
+	search := client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: near, WithinKM: f.Within}
+	if len(n.Else) > 0 { // the crew has said what it would take instead
+		search.Tags, search.Where = n.Else[0].Tags, n.Else[0].Where
+	}
+	return search, err
 }
 
 type unfilledCmd struct {

@@ -171,3 +171,11 @@ func TestAListFoldsNoNameThatItIsNotChargedFor(t *testing.T) {
 		t.Errorf("a page of ten has made %d bytes, as if it had folded every name again", made)
 	}
 }
+
+func TestNoOfferHasAUnitThatTheCrewsConditionRulesOut(t *testing.T) {
+	o := newOffice(t)
+	o.book("other", "Low", "A", 60, 120)
+	notB := booking.Fallback{Kind: "tender", WithinM: 15_000, Where: `id != "B"`}
+	o.do("lost", booking.Request{Op: booking.Book, Incident: "Low", Needs: []booking.Need{{Resource: "A", Window: schema.Window{Start: 60, End: 120}, Else: []booking.Fallback{notB}}}})
+	o.expect("lost C")
+}

@@ -107,6 +107,9 @@ func (s *Stock) takeNeed(view state.Reader, asked booking.Need) need {
 			r.At = asked.Place
 		}
 		n.search = booking.Fallback{Kind: r.Kind, Tags: r.Tags, Near: &r.At}
+		if len(asked.Else) > 0 { // the crew has said what it would take instead
+			n.search.Tags, n.search.Where = asked.Else[0].Tags, asked.Else[0].Where
+		}
 	}
 	if n.search.Near == nil {
 		return n
