@@ -3,6 +3,7 @@ package state
 import (
 	"emberline/internal/state/ids"
 	"emberline/internal/state/ledger"
+	"emberline/internal/state/names"
 )
 
 // An extra is a part of an entry of which an overlay only keeps a copy. These have their own files:
@@ -16,6 +17,11 @@ func (t *Tables) extra(kind ledger.PartKind, k ids.Key) string { return t.ledger
 
 func (t *Tables) setExtra(kind ledger.PartKind, k ids.Key, row []byte) {
 	t.writes.Key(k)
+	if x := t.names.index.labels[names.ByOwner]; x != nil && kind == ledger.Reports {
+		for o := range t.toldOwners(k) {
+			t.noteChange(x, o)
+		}
+	}
 	t.ledger.SetPart(k, kind, row)
 }
 

@@ -56,7 +56,28 @@ func (o *Overlay) Activity(owners []string, last Activity) Activity {
 			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(h.row)+p.touched, uint64(p.Key))
 		}
 	}
+	for k, row := range o.extras.all {
+		if o.spend(1); k.kind == ledger.Reports {
+			for owner := range o.toldOwners(k.Key) {
+				sums[x.groupOf(owner).number] += mix(xxhash.Sum64String(row), uint64(k.Key))
+			}
+		}
+	}
 	return o.activity(owners, last, o.base, sums)
+}
+
+// toldOwners yields those whose change a telling about a booking may cover.
+func (v *view) toldOwners(k ids.Key) iter.Seq[names.Owner] {
+	return func(yield func(names.Owner) bool) {
+		if r := v.rows.record(k); r.HasRow() && !yield(r.Owner) {
+			return
+		}
+		for h := range v.rows.posting(k).heads {
+			if !yield(h.owner) {
+				return
+			}
+		}
+	}
 }
 
 func mix(a, b uint64) uint64 {

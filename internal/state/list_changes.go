@@ -76,13 +76,16 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		list.Sum += (content ^ content>>32) * (2*uint64(c.key) + 1)
 	}
 	add := func(c finding, kind schema.ChangeKind, span schema.Window) {
-		if f.Untold && v.telling(c) != nil {
-			note(c, 1<<40)
-			return
+		if told := v.telling(c); told != nil {
+			if note(c, mix(xxhash.Sum64String(told.By), uint64(told.At))); f.Untold {
+				return
+			}
 		}
 		rank, past := uint64(span.Start), uint64(1)<<32
 		if f.ByPriority {
-			rank, past = rank|uint64(v.incidentOf(c.owner).Standing())<<32, past<<8
+			standing := uint64(v.incidentOf(c.owner).Standing()) // which differs with the priority
+			rank, past = rank|standing<<32, past<<8
+			note(c, standing<<40)
 		}
 		if c.past = span.End <= now; c.past {
 			rank, list.Past = rank|past, list.Past+1

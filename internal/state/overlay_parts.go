@@ -49,14 +49,18 @@ func (m *partMap[V]) own(k extraKey) map[extraKey]V {
 	return m.shards[n]
 }
 
-func (m *partMap[V]) values(yield func(V) bool) {
+func (m *partMap[V]) all(yield func(extraKey, V) bool) {
 	for left := m.used; left != 0; left &= left - 1 {
-		for _, value := range m.shards[bits.TrailingZeros64(left)] {
-			if !yield(value) {
+		for k, value := range m.shards[bits.TrailingZeros64(left)] {
+			if !yield(k, value) {
 				return
 			}
 		}
 	}
+}
+
+func (m *partMap[V]) values(yield func(V) bool) {
+	m.all(func(_ extraKey, value V) bool { return yield(value) })
 }
 
 func (m *partMap[V]) fork() partMap[V] {
