@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ func (a *answers) note(results ...Result) {
 		if a.newer == nil || len(a.newer) >= BatchMax {
 			a.newer, a.older = map[string]answer{}, a.newer
 		}
-		a.newer[r.ID] = answer{cmp.Or(r.Ticket, known.ticket), known.booked || r.Outcome == Booked || len(r.Steps) > 0}
+		a.newer[r.ID] = answer{cmp.Or(r.Ticket, known.ticket), known.booked || holdsSlots(*r)}
 	}
 }
 
@@ -60,16 +61,20 @@ func (a *answers) recall(writes []Write, opts []Option) (ticketed []*Write, _ []
 	return ticketed, opts
 }
 
-// withAnswers sends writes with what is known of their earlier answers. A ticket is refused if its id has been given to another
+// sendWrites sends writes with what is known of earlier answers. A ticket is refused if its id has been given to another
 // request. The writes then go without, so that the caller hears of that conflict, and not of a field that it never set.
-func withAnswers[T any](a *answers, writes []Write, opts []Option, send func([]Option) (T, error)) (T, error) {
-	ticketed, opts := a.recall(writes, opts)
-	result, err := send(opts)
-	if p, ok := errors.AsType[*Problem](err); !ok || !strings.HasSuffix(p.Field, "ticket") || ticketed == nil {
-		return result, err
+func sendWrites[T any](ctx context.Context, c *Client, path string, writes []Write, body any, opts []Option) (T, error) {
+	done := c.unanswered.sending(&c.session, writes)
+	ticketed, opts := c.answers.recall(writes, opts)
+	answer, err := post[T](ctx, c, path, body, opts)
+	if p, ok := errors.AsType[*Problem](err); ok && strings.HasSuffix(p.Field, "ticket") && ticketed != nil {
+		for _, w := range ticketed {
+			w.Ticket = ""
+		}
+		answer, err = post[T](ctx, c, path, body, opts)
 	}
-	for _, w := range ticketed {
-		w.Ticket = ""
+	if done(err); err == nil {
+		c.answers.note(resultsIn(answer)...)
 	}
-	return send(opts)
+	return answer, err
 }

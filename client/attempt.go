@@ -4,16 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
-)
-
-const (
-	// waitPart is the longest wait for a commit that one request asks for. Proxies commonly end a silence of a minute.
-	waitPart = 50 * time.Second
-	waitMax  = 10 * time.Minute // as at a replica
 )
 
 // walk returns what makes the attempts of one call. They start at the replica that is current, and then take the others in turn,
@@ -25,39 +18,12 @@ func (c *Client) walk() func(try func(url string) error) error {
 			return errNoReplica
 		}
 		err := try(c.urls[at%len(c.urls)])
-		if err != nil && err != errReturned && !Refused(err) {
+		if err != nil && err != errReopen && !Refused(err) {
 			c.start.moveOn(at)
 		}
 		at++
 		return err
 	}
-}
-
-// exchange gets one replica's answer. It asks for a long wait in parts, and calls stored after each that ends without a final result.
-func exchange[T any](ctx context.Context, c *Client, url string, r *request, stored func()) (T, error) {
-	for {
-		var answer T
-		part := r.wait
-		if r.query.Has("wait") {
-			part = min(part, waitPart)
-			r.query.Set("timeout", part.String())
-		}
-		if err := c.fetch(ctx, url, r, part, &answer); err != nil || part == r.wait || isFinal(answer) {
-			return answer, err
-		}
-		r.wait = min(r.wait, waitMax) - part
-		stored()
-	}
-}
-
-func isFinal(answer any) bool {
-	switch a := answer.(type) {
-	case Result:
-		return a.State == Committed
-	case Results:
-		return !slices.ContainsFunc(a.Results, func(r Result) bool { return r.State != Committed })
-	}
-	return true
 }
 
 // fetch makes one request. It gives up only when no bytes have moved for the wait and the client's patience, so a slow link costs only time.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 )
 
 var fromReplica = http.Header{client.ReleaseHeader: {"test"}}
@@ -46,17 +44,6 @@ func TestAWriteTakesTheReplicasInTurnWhateverAReadFinds(t *testing.T) {
 	})
 	if _, err := c.Submit(t.Context(), cancel); tried != "ab" {
 		t.Errorf("it tried %q: %v", tried, err)
-	}
-}
-
-func TestALongWaitIsAskedForInParts(t *testing.T) {
-	var asked []string
-	r, err := stubbed(func(r *http.Request) io.Reader {
-		asked = append(asked, r.URL.Query().Get("timeout"))
-		return strings.NewReader(`{"state": "tentative"}`)
-	}).Submit(t.Context(), cancel, client.WaitCommitted(2*time.Minute))
-	if err != nil || r.State != client.Tentative || !slices.Equal(asked, []string{"50s", "50s", "20s"}) {
-		t.Errorf("it asked for %v, and got %+v, %v", asked, r, err)
 	}
 }
 
@@ -214,11 +201,9 @@ func TestAWaitThatAStoppingReplicaEndsGoesOnAtAnother(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		var symptom error
 		if r.State != client.Committed {
-			symptom = errors.New("a wait of 20 s has ended after 3")
+			t.Error("a wait of 20 s has ended after 3")
 		}
-		knownbug.Stands(t, "wait-1", symptom)
 	})
 }
 
@@ -281,5 +266,23 @@ func TestAClientReturnsToNoReplicaThatLacksItsLatestWrite(t *testing.T) {
 				t.Errorf("while a has %q, the writes went to %q", aHas, replicas.wrote)
 			}
 		})
+	}
+}
+
+func TestAClientThatAllowsStaleAnswersStartsWhereItsOriginHasMoved(t *testing.T) {
+	var tried string
+	c := stubbed(func(r *http.Request) io.Reader {
+		if tried += r.URL.Host; r.URL.Host == "a" {
+			return nil
+		}
+		return strings.NewReader("{}")
+	})
+	for _, at := range []*client.Client{c, c.AllowStale(func() {})} {
+		if _, err := at.Booking(t.Context(), "a:1"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if tried != "abb" {
+		t.Errorf("it tried %q", tried)
 	}
 }

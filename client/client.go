@@ -45,24 +45,25 @@ type Config struct {
 type Client struct {
 	*caller
 	urls    []string
-	start   start
+	start   *start
 	onStale func() // if set, stale answers are allowed
 	joiner  joiner // not shared, since a join that fails at these replicas may work at others
 }
 
 // caller is what a Client shares with those derived from it by At.
 type caller struct {
-	http     *http.Client
-	bearer   string
-	noKeep   bool
-	attempts int
-	patience time.Duration
-	idPrefix string
-	counter  atomic.Uint64
-	session  session
-	answers  answers
-	inFlight chan struct{}
-	waiting  chan struct{} // the places of calls that wait for a commit, which in a cut-off camp would take all the others
+	http       *http.Client
+	bearer     string
+	noKeep     bool
+	attempts   int
+	patience   time.Duration
+	idPrefix   string
+	counter    atomic.Uint64
+	session    session
+	answers    answers
+	unanswered unanswered
+	inFlight   chan struct{}
+	waiting    chan struct{} // the places of calls that wait for a commit, which in a cut-off camp would take all the others
 }
 
 var defaultHTTP = &http.Client{Transport: NewTransport()}
@@ -108,18 +109,18 @@ func (c *Client) At(urls ...string) *Client {
 	return other
 }
 
-// AllowStale returns a client that shares c's session, and that a replica answers even if it is
+// AllowStale returns a client that shares c's session and its choice of replica, and that a replica answers even if it is
 // behind that session, where c would get ErrBehind or Pending. Such an answer may lack what the
 // session has seen or written. The client calls onStale before it returns one, on the goroutine
 // that asked. The session loses nothing, so c keeps its guarantees.
 func (c *Client) AllowStale(onStale func()) *Client {
 	other := c.at(c.urls)
-	other.onStale = onStale
+	other.start, other.onStale = c.start, onStale
 	return other
 }
 
 func (c *caller) at(urls []string) *Client {
-	client := &Client{caller: c, start: start{lookedAt: time.Now()}, joiner: joiner{turn: make(chan struct{}, 1)}}
+	client := &Client{caller: c, start: &start{lookedAt: time.Now()}, joiner: joiner{turn: make(chan struct{}, 1)}}
 	for _, url := range urls {
 		client.urls = append(client.urls, strings.TrimRight(url, "/"))
 	}

@@ -3,11 +3,13 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,8 +21,11 @@ const KeepAlive = 10 * time.Second
 // FollowMax is the most writes, and the most bookings, that one stream can name.
 const FollowMax = 1000
 
-// errReturned ends a stream at another replica once the first is back.
-var errReturned = errors.New("the first replica is back")
+// openingMax is how long a stream may take to open, and still start at the replica's present.
+const openingMax = 3 * time.Second
+
+// errReopen ends a connection that has not failed, as at another replica once the first is back.
+var errReopen = errors.New("the stream is to be opened again")
 
 // EventKind says what an event tells of.
 type EventKind string
@@ -97,17 +102,24 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 		if follow.Status {
 			r.query.Set("status", "true")
 		}
+		if follow.After == "" && len(follow.Writes)+len(follow.Bookings) == 0 && follow.Changes == nil && !follow.Owned && !follow.Status {
+			r.asked = time.Now()
+		}
 		pause, atReplica := newBackOff(), c.walk()
 		for {
 			err := atReplica(func(url string) error { return c.listen(ctx, url, r, yield) })
 			if err == nil {
 				return
 			}
-			if err == errReturned {
+			if p, ok := errors.AsType[*Problem](err); ok && p.Field == "waited" && !r.asked.IsZero() { // a replica of 0.4.0
+				r.asked, err = time.Time{}, errReopen
+			}
+			if err == errReopen {
 				atReplica = c.walk()
 				continue
 			}
-			if err == errNoReplica || Refused(err) {
+			forAVoter := errors.Is(err, ErrTruncated) && slices.ContainsFunc(c.urls, func(url string) bool { return !slices.Contains(r.gone, url) })
+			if err == errNoReplica || Refused(err) && !forAVoter {
 				yield(Event{}, err)
 				return
 			}
@@ -127,12 +139,19 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 // the caller wants no more.
 func (c *Client) listen(ctx context.Context, url string, r *request, yield func(Event, error) bool) error {
 	_, returns := c.start.current()
+	began := time.Now()
+	if r.query.Del("waited"); !r.asked.IsZero() && began.Sub(r.asked) > openingMax {
+		Waited(began.Sub(r.asked).Round(time.Millisecond))(r)
+	}
 	connection, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(r.wait+c.patience, hangUp)
 	defer silence.Stop()
 	body, err := c.send(connection, url, r)
 	if err != nil {
+		if errors.Is(err, ErrTruncated) && !slices.Contains(r.gone, url) {
+			r.gone = append(r.gone, url)
+		}
 		return err
 	}
 	defer body.Close()
@@ -151,11 +170,13 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 			return err
 		}
 		if _, now := c.start.current(); now > returns && url != c.urls[0] {
-			return errReturned // without this event, which could take the session past the first replica
+			return errReopen // without this event, which could take the session past the first replica
 		}
-		if event.Position != "" {
-			r.lastEvent = event.Position
+		slow := r.lastEvent == "" && !r.asked.IsZero() && time.Since(began) > openingMax
+		if r.lastEvent = cmp.Or(event.Position, r.lastEvent); slow {
+			return errReopen // this time saying how long it has waited
 		}
+		r.asked, r.gone = time.Time{}, nil
 		if event.Kind != "" {
 			c.session.advance([]string{shown}, event.Position)
 			shown, event.Stale = event.Position, r.stale

@@ -16,6 +16,10 @@ const lineBytesMax = 6000
 
 const joinPath = "/v1/session"
 
+// One request joins about joinBytesMax of tokens, since proxies commonly allow 1 MiB. Each counts as at
+// least joinTokenBytesMin, since a replica takes only 4,096.
+const joinBytesMax, joinTokenBytesMin = 256 << 10, 128
+
 // Joined answers a request to join session tokens.
 type Joined struct {
 	Session string `json:"session" doc:"Send it in place of the tokens."`
@@ -72,12 +76,22 @@ func (c *Client) join(ctx context.Context, tokens string) (string, error) {
 	if len(tokens) <= lineBytesMax || !strings.Contains(tokens, ",") {
 		return tokens, nil
 	}
-	r := newRequest(http.MethodGet, joinPath, nil)
-	r.query.Set("tokens", tokens)
-	r.placed = true
-	joined, err := call[Joined](ctx, c, r)
-	if err == nil && joined.Session == "" {
-		err = errors.New("the answer to a join has no session")
+	var part []string // it begins with the union of the earlier parts
+	size, all := 0, strings.Split(tokens, ",")
+	for i, token := range all {
+		if part, size = append(part, token), size+max(len(token), joinTokenBytesMin); size < joinBytesMax && i < len(all)-1 {
+			continue
+		}
+		r := newRequest(http.MethodGet, joinPath, nil)
+		r.query.Set("tokens", joinTokens(part))
+		r.placed = true
+		joined, err := call[Joined](ctx, c, r)
+		if err != nil {
+			return "", err
+		} else if joined.Session == "" {
+			return "", errors.New("the answer to a join has no session")
+		}
+		part, size = []string{joined.Session}, 0
 	}
-	return joined.Session, err
+	return part[0], nil
 }

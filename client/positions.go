@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -62,12 +63,24 @@ const positionsBatchMax = 5000
 
 // ReportPositions tells a replica where trackers have seen units. It writes a move only for those that have gone far, so it is safe to repeat.
 func (c *Client) ReportPositions(ctx context.Context, positions []Move, opts ...Option) (all Reported, err error) {
+	asked := get("", opts)
+	ends := time.Now().Add(min(asked.wait, waitMax))
 	for some := range slices.Chunk(positions, positionsBatchMax) {
 		r, err := post[Reported](ctx, c, "/v1/positions", &Positions{Positions: some}, opts)
 		if err != nil {
 			return all, err
 		}
 		all = Reported{append(all.Results, r.Results...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...)}
+	}
+	// A repeat of the report would have no results, so the rest of a wait is for their ids.
+	for i, r := range all.Results {
+		if left := time.Until(ends); asked.query.Has("wait") && isOpen(r) && left > waitSlack {
+			wait := &vigil[Result]{ends: ends, latest: &all.Results[i]}
+			if r, err = callWithin(ctx, c, get("/v1/writes/"+url.PathEscape(r.ID), []Option{WaitCommitted(left)}), wait); err != nil {
+				return all, err
+			}
+			all.Results[i] = r
+		}
 	}
 	return all, nil
 }

@@ -20,7 +20,9 @@ type start struct {
 	at       int       // only ever rises, and stands for the replica at%len(urls)
 	returns  int       // counts the looks that have succeeded
 	lookedAt time.Time // or when it last moved on
-	calls    int       // under way
+	calls    int       // the writes and the waits for a commit that are under way
+	looking  bool
+	served   string // the session of the last look, if that was served while the session was in use
 }
 
 func (s *start) current() (at, returns int) {
@@ -38,15 +40,18 @@ func (s *start) moveOn(failed int) {
 	}
 }
 
-// begin counts a call as under way until it ends, and then looks back.
-func (c *Client) begin() (end func()) {
-	s := &c.start
+// begin counts a write or a wait as under way until it ends. The end of any call looks back.
+func (c *Client) begin(r *request) (end func()) {
+	s, counted := c.start, 0
+	if r.body != nil || r.query.Has("wait") {
+		counted = 1
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.calls++
+	s.calls += counted
 	return func() {
 		s.mu.Lock()
-		s.calls--
+		s.calls -= counted
 		at := s.at
 		s.mu.Unlock()
 		if len(c.urls) > 0 {
@@ -58,31 +63,36 @@ func (c *Client) begin() (end func()) {
 // lookBack is for a call or a stream that has used a replica. If that is not the first, it asks now and then whether the first
 // is back. It does so aside, since the first may be silent, and a write that it had been sent would then be in doubt.
 //
-// The answer counts only while the session can't have grown. Otherwise the two replicas might each lack a part of it, and
-// if one of them is cut off, neither would serve its reads.
+// One answer counts only if the session can't have grown meanwhile. Otherwise the two replicas might each lack a part of it, and
+// if one of them is cut off, neither would serve its reads. A busy client therefore asks again as soon as its session has grown.
+// A replica that has that too is in touch with the other, and will get the rest.
 func (c *Client) lookBack(using string) {
-	s := &c.start
+	s := c.start
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if using == c.urls[0] || s.calls > 0 || time.Since(s.lookedAt) < lookEvery {
+	grown := s.served != "" && s.served != c.Session()
+	if using == c.urls[0] || s.looking || !grown && time.Since(s.lookedAt) < lookEvery {
 		return
 	}
-	s.lookedAt = time.Now()
+	s.looking, s.served, s.lookedAt = true, "", time.Now()
 	go func() {
-		session := c.Session()
-		served := c.serves(c.urls[0], session)
+		ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
+		defer cancel()
+		tokens, err := c.shortSession(ctx)
+		session := joinTokens(tokens)
+		served := err == nil && c.serves(ctx, c.urls[0], session)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if served && s.calls == 0 && c.Session() == session {
+		if s.looking = false; served && (grown || s.calls == 0 && c.Session() == session) {
 			s.at, s.returns = s.at+len(c.urls)-s.at%len(c.urls), s.returns+1
+		} else if served {
+			s.served = session
 		}
 	}()
 }
 
 // serves reports whether a replica answers within a session. The caller sees nothing of that, so its session stays as it is.
-func (c *Client) serves(url, session string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
-	defer cancel()
+func (c *Client) serves(ctx context.Context, url, session string) bool {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+lookPath, nil)
 	if err != nil {
 		return false

@@ -108,14 +108,18 @@ type request struct {
 	body         []byte
 	file         io.Reader     // sent in place of body
 	wait         time.Duration // how long the replica was asked to hold its answer
-	lastEvent    string
-	moved        func() // if set, it is called as the body is sent
+	moved        func()        // if set, it is called as the body is sent
 	firstSession string
 	booked       bool         // one of its writes has been answered so
 	declared     *bool        // see NotingRetry
 	unconnected  *atomic.Bool // the latest attempt asked for a connection and got none, so it sent nothing
 	stale        bool         // the latest answer was
 	onForgotten  func(before time.Time)
+
+	// These are a stream's.
+	lastEvent string
+	asked     time.Time // when a stream of the log was to start, until it has done so
+	gone      []string  // the replicas that have archived its position
 
 	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
 	// by then, it would supersede changes that were made after its first copy.
@@ -145,7 +149,12 @@ func newBackOff() *backoff.ExponentialBackOff {
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
-	defer c.begin()()
+	return callWithin(ctx, c, r, new(vigil[T]))
+}
+
+// callWithin is call as a part of a wait, which may have begun.
+func callWithin[T any](ctx context.Context, c *Client, r *request, wait *vigil[T]) (T, error) {
+	defer c.begin(r)()
 	if r.body != nil {
 		leave, err := c.enter(ctx, r)
 		if err != nil {
@@ -159,44 +168,60 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 			return *new(T), err
 		}
 	}
+	return repeat(ctx, c, r, wait)
+}
+
+// repeat makes the attempts of a call.
+func repeat[T any](ctx context.Context, c *Client, r *request, wait *vigil[T]) (answer T, err error) {
 	var earlier error
 	var silent []string // the replicas that may have stored the write
-	atReplica, tried := c.walk(), 0
-	attempt := func() (answer T, err error) {
-		err = atReplica(func(url string) (err error) {
-			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
-				if SentBefore()(r); r.declared != nil {
-					*r.declared = true
-				}
+	attempt := func(url string) error {
+		if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
+			if SentBefore()(r); r.declared != nil {
+				*r.declared = true
 			}
-			answer, err = exchange[T](ctx, c, url, r, func() {
-				if r.body != nil {
-					silent, earlier = append(silent, url), context.DeadlineExceeded
-				}
-			})
-			if r.body != nil && MayBeStored(err) && !r.unconnected.Load() {
-				silent = append(silent, url)
-			}
-			return err
-		})
-		if r.body != nil {
-			earlier = following(earlier, err)
 		}
-		if tried++; r.ofVoters() && errors.Is(err, ErrTruncated) && tried < len(c.urls) {
+		for {
+			began, part := time.Now(), wait.nextPart(r)
+			answer = *new(T)
+			err := c.fetch(ctx, url, r, part, &answer)
+			if err = wait.judge(r, began, part, answer, err); r.body != nil {
+				if MayBeStored(err) && !r.unconnected.Load() {
+					silent = append(silent, url)
+				}
+				earlier = following(earlier, err)
+			}
+			if err != errPartOver {
+				return err
+			} else if wait.over() {
+				answer, err = wait.outcome()
+				return err
+			}
+		}
+	}
+	atReplica, pause := c.walk(), newBackOff()
+	for tried, left := 1, cmp.Or(c.attempts, attemptsPerReplica*len(c.urls)); ; tried++ {
+		err = atReplica(attempt)
+		if err == errCutShort || !wait.begun() {
+			left--
+		}
+		forAVoter := r.ofVoters() && errors.Is(err, ErrTruncated) && tried < len(c.urls)
+		switch {
+		case err == nil, err == errNoReplica, Refused(err) && !forAVoter:
+			return answer, err
+		case ctx.Err() != nil:
+			return answer, context.Cause(ctx)
+		case wait.over(), wait.begun() && left <= 0:
+			return wait.outcome()
+		case left <= 0:
 			return answer, err
 		}
-		if err == errNoReplica || Refused(err) {
-			err = backoff.Permanent(err)
+		select {
+		case <-time.After(pause.NextBackOff()):
+		case <-ctx.Done():
+			return answer, context.Cause(ctx)
 		}
-		return answer, err
 	}
-	attempts := cmp.Or(c.attempts, attemptsPerReplica*len(c.urls))
-	answer, err := backoff.Retry(ctx, attempt,
-		backoff.WithBackOff(newBackOff()), backoff.WithMaxTries(uint(attempts)), backoff.WithMaxElapsedTime(0))
-	if permanent, ok := err.(*backoff.PermanentError); ok {
-		err = permanent.Err
-	}
-	return answer, err
 }
 
 // callOnce is call for a request that is not safe to repeat, and whose answer is short.
@@ -208,7 +233,7 @@ func callOnce[T any](ctx context.Context, c *Client, r *request) (answer T, err 
 }
 
 func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
-	defer c.begin()()
+	defer c.begin(r)()
 	return c.walk()(func(url string) error {
 		body, err := c.send(ctx, url, r)
 		if err != nil {

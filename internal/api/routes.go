@@ -86,7 +86,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Read, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking, the counts of changes or the status",
-		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownedParam, statusParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, apartParam, aheadParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
+		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownedParam, statusParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, apartParam, untoldParam, aheadParam, lateParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/session", rights: trust.Read, sessionless: true, serve: s.joinSession,
 		name: "join-session", summary: "Make one session token of many",

@@ -257,7 +257,9 @@ func (s *Server) admit(c *call, rt route) error {
 	if garbled != nil && !rt.writes { // no token stops a booking: it goes on with what could be read
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
-	c.garbled = garbled != nil
+	if c.garbled = garbled != nil; !rt.sessionless {
+		c.session.Owe() // before the request can drop writes that have committed
+	}
 	query, err := c.rawQuery()
 	if err != nil {
 		return err

@@ -117,7 +117,7 @@ func TestEventIDIsASessionToken(t *testing.T) {
 func TestEveryReadCanBeStale(t *testing.T) {
 	s := newVoter(t)
 	must(s.Submit(t.Context(), book("a:1", "T-1", 1, 2), final))
-	ahead := s.server.tokens.Encode(session.Session{Commit: 99, Writes: []bayou.Name{{Stream: 7, Seq: 1}}})
+	ahead := s.server.tokens.Encode(session.Session{Commit: 99, Owed: 100, Writes: []bayou.Name{{Stream: 7, Seq: 1}}})
 	for _, path := range []string{
 		"writes/a:1?wait=committed", "bookings/a:1?", "resources?view=committed", "resources/T-1?", "resources/T-1/bookings?",
 		"timeline?resources=T-1", "log?", "results?", "revocations?",

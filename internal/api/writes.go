@@ -151,6 +151,9 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, glance node.Glance, b
 	})
 	answers, err := wr.node.SubmitAndGlance(c.r.Context(), call, glance)
 	c.stale, c.stored = call.Stale(), call.Accepted()
+	if slices.ContainsFunc(answers, func(r replica.Result) bool { return r.Commit == 0 }) {
+		c.session.Owe()
+	}
 	if registers {
 		wr.warner.wake()
 	}

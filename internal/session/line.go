@@ -60,6 +60,19 @@ func (s *Session) Edited(id string, place []schema.Line) {
 	s.boundLines()
 }
 
+// epochsPerCall is more than one call can take, since each write of a batch takes at most one.
+const epochsPerCall = 1 << 14
+
+// passLost puts the session's next edit after those of some calls that have gone unanswered. They are in no token. Only
+// the client can tell them from the edits of a program that has gone on from an older token, which must come later.
+func (s *Session) passLost(calls int) {
+	for i, l := range s.Lines {
+		if epoch := l.Epoch + uint64(calls)*epochsPerCall; calls > 0 && epoch < epochMax && !booking.IsAfterOld(l.Line) {
+			s.Lines[i].Epoch, s.Lines[i].Client = epoch, 0
+		}
+	}
+}
+
 // EndJoinedLines drops the lines of a session that has several, if all its writes are committed. Each of its overlapping
 // requests may begin one, and they would pile up for as long as the view is too far behind for Shorten.
 func (s *Session) EndJoinedLines(committed func(bayou.Name) bool) {

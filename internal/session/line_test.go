@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/schema"
 )
 
@@ -85,18 +83,24 @@ func TestARestartedProgramFollowsTheEditsSinceItsSessionWasSaved(t *testing.T) {
 	}
 }
 
-// The replica gets the same two requests as when a program loses an answer and restarts, where "b:1" is rightly the later.
-func TestALostEditUnderANewClientFollowsNoLaterOne(t *testing.T) {
+// Without the client's word, the replica gets the same two requests as when a program loses an answer and restarts, where "b:1" is rightly the later.
+func TestALostEditUnderANewClientComesBeforeTheNext(t *testing.T) {
 	var s Session
-	random := dice()
+	random, codec := dice(), NewCodec("test")
 	s.edit("a:1", nil, random)
-	unheard := s.Clone()
-	lost := unheard.edit("b:1", nil, random)
-	var symptom error
-	if s.edit("a:2", nil, random).precedes(lost) {
-		symptom = errors.New("the lost edit supersedes the next one")
+	token := codec.Encode(s)
+	var lost []edit
+	for _, losses := range []string{"", ",00", ",000"} {
+		unheard, err := codec.Decode(token + losses)
+		same(t, err, nil)
+		for _, id := range []string{"a:2", "b:1", "c:1"} {
+			e := unheard.edit(id+losses[min(len(losses), 1):], nil, random)
+			if i := slices.IndexFunc(lost, func(earlier edit) bool { return !earlier.precedes(e) }); i >= 0 {
+				t.Errorf("%v is not after %v", e, lost[i])
+			}
+			lost = append(lost, e)
+		}
 	}
-	knownbug.Stands(t, "order-9", symptom)
 }
 
 func TestARetryWithItsFirstSessionStaysBeforeLaterEdits(t *testing.T) {

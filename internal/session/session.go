@@ -18,6 +18,10 @@ type Session struct {
 	Writes []bayou.Name // its newest write in each stream, until that is known to be committed; the latest last
 	Early  Early
 
+	// Owed is the first commit that may have a final result which the client has yet to be given, or zero. It outlasts
+	// Writes, since a write leaves those when it commits, whether or not its client hears of that.
+	Owed bayou.CSN
+
 	// Overflowed is set once Writes has had more streams than a token can name. No view is then known to
 	// have the session's writes, until a reset gives up on those that are not named.
 	Overflowed bool
@@ -73,6 +77,9 @@ func (s *Session) Join(others ...Session) {
 		}
 		s.Overflowed, s.Clock = s.Overflowed || o.Overflowed, max(s.Clock, o.Clock)
 		s.Saw(o.Commit)
+		if o.Owed != 0 && (s.Owed == 0 || o.Owed < s.Owed) {
+			s.Owed = o.Owed
+		}
 	}
 	for _, o := range others {
 		if o.Early.Commit > s.Commit {
@@ -97,6 +104,13 @@ func (s *Session) Saw(c bayou.CSN) {
 func (s *Session) SawEarly(e Early) {
 	if e.Commit > s.Commit {
 		s.Early = Early{max(s.Early.Commit, e.Commit), joinNames(s.Early.Writes, e.Writes)}
+	}
+}
+
+// Owe notes that the results of the writes which are waiting now have yet to be given.
+func (s *Session) Owe() {
+	if s.Owed == 0 && len(s.Writes) > 0 {
+		s.Owed = s.Commit + 1
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 //
 // It is not signed. A client that forges one can only delay its own reads and disorder its own edits, since a
 // ticket has its own proof. The id of an event, which is a commit number in decimal, is a token too. The other
-// form never begins with a digit.
+// form never begins with a digit. A client makes one token itself: a zero, and another for each call with edits that has gone unanswered.
 const (
 	version       = 2
 	tagBytes      = 4
@@ -64,6 +64,7 @@ type body struct {
 	Clock       uint64    `cbor:"8,keyasint,omitempty"`
 	Tickets     []byte    `cbor:"9,keyasint,omitempty"`  // for each: its tag (2), how far its stamp is behind the clock (varint), its length (varint) and itself
 	Edits       []byte    `cbor:"10,keyasint,omitempty"` // see packEdits
+	Owed        bayou.CSN `cbor:"11,keyasint,omitempty"`
 }
 
 type line struct {
@@ -125,7 +126,7 @@ const earlyKept, linesKept = 64, 8
 func (s *Session) encode() []byte {
 	b := body{
 		Commit: s.Commit, Writes: packNames(s.Writes), EarlyCommit: s.Early.Commit, EarlyWrites: packNames(s.Early.Writes),
-		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock, Edits: s.packEdits(),
+		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock, Edits: s.packEdits(), Owed: s.Owed,
 	}
 	for _, l := range s.Lines {
 		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch, Client: l.Client})
@@ -172,11 +173,14 @@ func (c Codec) Decode(header string) (s Session, unread error) {
 		return s, ErrTooLong
 	}
 	all := make([]Session, 0, min(strings.Count(header, ",")+1, 16))
+	losses := 0
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
 			continue
 		}
-		if commit, ok := commitIn(token); ok {
+		if strings.Trim(token, "0") == "" {
+			losses = max(losses, len(token)-1)
+		} else if commit, ok := commitIn(token); ok {
 			s.Saw(commit)
 		} else if one, err := c.decodeOne(token); err != nil {
 			unread = err
@@ -185,6 +189,7 @@ func (c Codec) Decode(header string) (s Session, unread error) {
 		}
 	}
 	s.Join(all...)
+	s.passLost(losses)
 	return s, unread
 }
 
@@ -226,7 +231,7 @@ func decodeBody(encoded []byte) (Session, error) {
 	if errors.Join(badBody, badWrites, badEarly, badGivenUp) != nil || b.Clock >= epochMax {
 		return Session{}, ErrGarbled
 	}
-	s := Session{Commit: b.Commit, Writes: writes, Early: Early{b.EarlyCommit, early}, Overflowed: b.Overflowed, GivenUp: givenUp, Clock: b.Clock}
+	s := Session{Commit: b.Commit, Writes: writes, Early: Early{b.EarlyCommit, early}, Overflowed: b.Overflowed, GivenUp: givenUp, Clock: b.Clock, Owed: b.Owed}
 	for _, l := range b.Lines {
 		s.Lines = append(s.Lines, Line{schema.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
 	}

@@ -79,11 +79,6 @@ class ClientTest(unittest.TestCase):
         client.submit(CANCEL)
         self.assertEqual([r.url.host for r in seen if r.method == "POST"], ["a", "b"])
 
-    def test_a_long_wait_is_asked_for_in_parts(self) -> None:
-        client, seen = scripted(lambda *_: httpx.Response(200, json={"state": "tentative"}))
-        client.submit(CANCEL, wait="committed", timeout=120)
-        self.assertEqual([r.url.params["timeout"] for r in seen], ["50.000s", "50.000s", "20.000s"])
-
     def test_a_history_is_asked_of_each_replica(self) -> None:
         client, seen = scripted(lambda *_: httpx.Response(410, json={}))
         self.assertRaises(Failure, next, client.history("a:1"))
@@ -314,7 +309,8 @@ class ClientTest(unittest.TestCase):
             if n == 1:
                 raise httpx.ReadTimeout("silent")
             if request.method == "GET":
-                self.assertEqual(request.headers[SESSION], "s3")
+                if request.headers[SESSION] != "s3":
+                    return httpx.Response(503, json={})
                 client.submit(CANCEL)
             return httpx.Response(200, json={}, headers={SESSION: f"s{n}"})
 
@@ -323,6 +319,7 @@ class ClientTest(unittest.TestCase):
             for minutes in 0, 1, 1:
                 client.submit(CANCEL)
         self.assertEqual("".join(r.url.host for r in seen if r.method == "POST"), "abbbb")
+        self.assertEqual(next(r for r in seen if r.method == "GET").headers[SESSION], "s3")
 
     def test_an_answer_that_is_not_a_replicas_is_no_answer(self) -> None:
         for status in 200, 400, 401, 403, 404, 409, 410, 503, 507:

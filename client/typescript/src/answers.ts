@@ -2,6 +2,8 @@ import type { Result, Write } from "./schema.js";
 
 const ANSWERS_MAX = 10_000;
 
+export const holdsSlots = ({ outcome, steps }: Result): boolean => outcome === "booked" || Boolean(steps);
+
 /** What a retry must know of its write's tentative results. */
 type Answer = { ticket?: string; booked?: boolean };
 
@@ -15,11 +17,12 @@ export class Answers {
   }
 
   note(results: Result[]): void {
-    for (const { id, state, outcome, ticket, steps } of results) {
-      if (state !== "tentative" || (!ticket && outcome !== "booked")) continue;
+    for (const result of results) {
+      const { id, state, ticket } = result;
+      if (state !== "tentative" || (!ticket && !holdsSlots(result))) continue;
       const known = this.of(id);
       if (this.#newer.size >= ANSWERS_MAX) [this.#older, this.#newer] = [this.#newer, new Map()];
-      this.#newer.set(id, { ticket: ticket || known.ticket, booked: known.booked || outcome === "booked" || Boolean(steps) });
+      this.#newer.set(id, { ticket: ticket || known.ticket, booked: known.booked || holdsSlots(result) });
     }
   }
 

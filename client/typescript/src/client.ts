@@ -1,6 +1,8 @@
 import { Answers } from "./answers.js";
 import type { Booking, Change, ChangesPage, Claim, Double, Entry, FleetMap, Happening, Hold, Incident, Limit, Listing, Move, Nearby, Offer, Offers, paths, Reported, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Warnings, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
+import { Unanswered } from "./unanswered.js";
+import { Vigil } from "./wait.js";
 
 export type { Config, Options };
 
@@ -74,9 +76,11 @@ export class Client {
   #keep: boolean;
   #counter = 0;
   #answers = new Answers();
+  #unanswered: Unanswered;
 
   constructor(config: Config) {
     this.#transport = new Transport(config);
+    this.#unanswered = new Unanswered(this.#transport.session);
     this.#keep = config.keep ?? true;
     // A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
     const random = Array.from(crypto.getRandomValues(new Uint8Array(10)), (byte) => (byte % 32).toString(32)).join("");
@@ -222,8 +226,16 @@ export class Client {
   }
 
   /** Says where trackers have seen up to 10,000 units. Only those that have gone far are moved, so it is safe to repeat. */
-  reportPositions(positions: Move[], options: Query<"/v1/positions", "post"> = {}): Promise<Reported> {
-    return this.#transport.call({ ...request("/v1/positions", options), body: JSON.stringify({ positions }) });
+  async reportPositions(positions: Move[], options: Query<"/v1/positions", "post"> = {}): Promise<Reported> {
+    const report = { ...request("/v1/positions", options), body: JSON.stringify({ positions }), stores: true };
+    const wait = new Vigil(report);
+    const reported = await this.#transport.call<Reported>(report, new Vigil({ query: {}, timeoutMs: wait.nextPart() }));
+    // A repeat of the report would have no results, so the rest of a wait is for their ids.
+    for (const [i, result] of (reported.results ?? []).entries()) {
+      if (!wait.goesOn(result) || wait.over) continue;
+      reported.results[i] = await this.#transport.call(request(`/v1/writes/${encodeURIComponent(result.id)}`, { wait: "committed", signal: options.signal }), wait);
+    }
+    return reported;
   }
 
   /** Returns the fleet as GeoJSON, or with `since` only the units that have changed since an earlier answer's `cursor`. */
@@ -279,8 +291,9 @@ export class Client {
   /** Yields events until the loop is left or `signal` aborts, and resumes as needed. It throws only if it is refused. */
   async *events({ after, prefix, changes, onInterrupted, ...options }: Follow = {}): AsyncGenerator<Event, void> {
     const opening = { ...request("/v1/events", { ...options, ...changes, changes: Boolean(changes), client: prefix, ahead: true }), lastEvent: after };
+    const ofLog = !changes && !options.writes?.length && !options.bookings?.length;
     let shown = "";
-    for await (const { id: position = "", event: kind, data = "" } of this.#transport.stream(opening, onInterrupted)) {
+    for await (const { id: position = "", event: kind, data = "" } of this.#transport.stream(opening, ofLog, onInterrupted)) {
       if (kind !== "committed" && kind !== "changed" && kind !== "booking" && kind !== "changes") continue;
       // The id joins the session, so that no later read goes back on the event. It covers the one before.
       this.#transport.session.advance([shown], position);
@@ -298,18 +311,18 @@ export class Client {
     const booked = writes.some(({ id }) => this.#answers.of(id).booked);
     const settings = booked ? { retry: false, ...options } : options;
     const ticketed = writes.map((write) => this.#answers.ticketed(write));
-    const post = (sent: Write[]) => this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? sent.map(keeping) : sent)) });
+    const post = (sent: Write[]) => this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? sent.map(keeping) : sent)), stores: true });
+    const send = () => post(ticketed).catch((error: unknown) => {
+      if (!(error instanceof Failure && error.problem?.field?.endsWith("ticket")) || ticketed.every((write, i) => write === writes[i])) throw error;
+      // The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
+      return post(writes);
+    });
     try {
-      const answer = await post(ticketed).catch((error: unknown) => {
-        if (!(error instanceof Failure && error.problem?.field?.endsWith("ticket")) || ticketed.every((write, i) => write === writes[i])) throw error;
-        // The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
-        return post(writes);
-      });
+      const answer = await this.#unanswered.sending(writes, send);
       this.#answers.note((answer as Results).results ?? [answer as Result]);
       return answer;
     } catch (error) {
-      if (error instanceof Failure) error.writes = writes;
-      throw error;
+      throw error instanceof Failure || options.signal?.aborted ? Failure.of(error, writes) : error;
     }
   }
 

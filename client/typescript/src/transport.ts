@@ -1,5 +1,6 @@
-import type { Joined, Problem, Result, Results, Write } from "./schema.js";
+import type { Joined, Problem, Write } from "./schema.js";
 import { Session, Turns } from "./session.js";
+import { Vigil } from "./wait.js";
 
 const SESSION_HEADER = "Emberline-Session";
 const JOIN_PATH = "/v1/session";
@@ -8,8 +9,9 @@ const LINE_BYTES_MAX = 6000; // the longest query or header that is sent as one,
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
 const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
-const WAIT_PART_MS = 50_000; // the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
-const WAIT_MAX_MS = 600_000; // as at a replica
+const JOIN_BYTES_MAX = 256 << 10; // about how much of tokens one request joins, since proxies commonly allow 1 MiB
+const JOIN_TOKEN_BYTES_MIN = 128; // what each counts as at least, since a replica takes only 4,096
+const OPENING_MAX_MS = 3000; // how long a stream may take to open, and still start at the replica's present
 const UPLOAD_BYTES_PER_MS = 16; // fetch doesn't say how an upload is going, so each is given the time that a slow link needs
 const LOOK_EVERY_MS = 30_000;
 const LOOK_PATIENCE_MS = 5000;
@@ -51,6 +53,8 @@ export interface Request extends Options {
   query: Record<string, unknown>;
   /** The JSON to post. */
   body?: string;
+  /** Whether a replica may store something for it. */
+  stores?: boolean;
   lastEvent?: string;
   /** What a write is sent again with. With the session as it is by then, it would supersede changes that were made after its first copy. */
   tokens?: string[];
@@ -68,6 +72,16 @@ export class Failure extends Error {
   constructor(readonly problem?: Problem, cause?: unknown) {
     super(problem ? [`${problem.status} ${problem.detail}`, problem.remedy].filter(Boolean).join("; ") : `no answer: ${cause}`, { cause });
     this.mayBeStored = !problem || (problem.status >= 500 && problem.status !== 507);
+  }
+
+  /**
+   * Returns one call's own failure for what has ended it, since other calls may have been given the same error.
+   * The failure of an aborted call has the signal's reason as its `cause`, and that one's `name`.
+   */
+  static of(error: unknown, writes: Write[] = []): Failure {
+    const failure = error instanceof Failure ? Object.assign(new Failure(error.problem, error.cause), error, { message: error.message }) : new Failure(undefined, error);
+    if (error instanceof DOMException) failure.name = error.name;
+    return Object.assign(failure, { writes });
   }
 
   /** Takes an earlier attempt at the same write into account. The replica's words speak only of the last one. */
@@ -99,7 +113,9 @@ export class Transport {
   #failed = 0; // counts moves to the next replica
   #returns = 0; // counts the looks that have found the first one back
   #lookedAt = performance.now(); // or when it last moved on
-  #calls = 0; // under way
+  #calls = 0; // the writes and the waits for a commit that are under way
+  #looking = false;
+  #served = ""; // the session of the last look, if that was served while the session was in use
   #lastJoin: Promise<unknown> = Promise.resolve();
   #nextJoin?: Promise<string[]>; // it has yet to begin, and so will cover all that the session has by now
 
@@ -110,21 +126,22 @@ export class Transport {
   }
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
-  async call<T>(request: Request): Promise<T> {
-    this.#calls++;
+  async call<T>(request: Request, wait = new Vigil(request)): Promise<T> {
+    const counted = request.stores || request.query.wait ? 1 : 0;
+    this.#calls += counted;
     try {
-      return await this.#inTurn<T>(request);
+      return await this.#inTurn<T>(request, wait);
     } finally {
-      this.#calls--;
+      this.#calls -= counted;
       void this.#lookBack(this.#failed);
     }
   }
 
-  #inTurn<T>(request: Request): Promise<T> {
+  #inTurn<T>(request: Request, wait: Vigil): Promise<T> {
     const turns = request.query.wait ? this.#waits : this.#turns;
-    if (!request.body) return this.#repeat(request, (attempt) => turns.inTurn(attempt));
+    if (!request.stores) return this.#repeat(request, wait, (attempt) => turns.inTurn(attempt));
     // A write keeps its turn between attempts, since each may add a token.
-    return turns.inTurn(async () => this.#repeat({ ...request, tokens: await this.#shortSession() }, (attempt) => attempt()));
+    return turns.inTurn(async () => this.#repeat({ ...request, tokens: await this.#shortSession() }, wait, (attempt) => attempt()));
   }
 
   /** Returns tokens that fit a header, and cover the session as it is now. Calls that find too many at one time share one join. */
@@ -134,46 +151,68 @@ export class Transport {
     const join = async (): Promise<string[]> => {
       this.#nextJoin = undefined;
       const all = this.session.current();
-      // It takes no turn, since all who have one may be waiting for it.
-      const { session } = await this.#repeat<Joined>({ path: JOIN_PATH, query: { tokens: all.join(",") }, tokens: [] }, (attempt) => attempt());
-      if (!session) throw new Failure(undefined, "the answer to a join has no session");
-      this.session.advance(all, session);
-      return [session];
+      const joined = await this.#join(all);
+      this.session.advance(all, joined);
+      return [joined];
     };
-    return (this.#lastJoin = this.#nextJoin ??= this.#lastJoin.then(join, join));
+    this.#lastJoin = this.#nextJoin ??= this.#lastJoin.then(join, join);
+    return this.#nextJoin.catch((error: unknown) => Promise.reject(Failure.of(error)));
   }
 
-  async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>): Promise<T> {
-    const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
-    const silent: number[] = []; // the replicas that may have stored the write
+  /** It takes no turn, since all who have one may be waiting for it. */
+  async #join(tokens: string[]): Promise<string> {
+    let part: string[] = []; // it begins with the union of the earlier parts
+    let size = 0;
+    for (const [i, token] of tokens.entries()) {
+      part.push(token);
+      size += Math.max(token.length, JOIN_TOKEN_BYTES_MIN);
+      if (size < JOIN_BYTES_MAX && i < tokens.length - 1) continue;
+      const request = { path: JOIN_PATH, query: { tokens: part.join(",") }, tokens: [] };
+      const { session } = await this.#repeat<Joined>(request, new Vigil(request), (attempt) => attempt());
+      if (!session) throw new Failure(undefined, "the answer to a join has no session");
+      [part, size] = [[session], 0];
+    }
+    return part[0];
+  }
+
+  async #repeat<T>(request: Request, wait: Vigil, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>): Promise<T> {
+    let left = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
+    const silent = new Set<number>(); // the replicas that may have stored the write
     let earlier: Failure | undefined;
     let first: number | undefined; // from there the call takes the replicas in turn, whatever other calls find meanwhile
     for (let attempt = 1; ; attempt++) {
       const outcome = await inTurn(async () => {
         const replica = (first ??= this.#failed) + attempt - 1;
         const at = replica % this.#config.urls.length;
-        if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
+        if (request.query.retry !== false && !wait.booked && [...silent].some((other) => other !== at)) request.query = { ...request.query, retry: true };
         try {
-          for (;;) {
-            const answer = await this.#exchange<T>(replica, request);
-            const left = Math.min(request.timeoutMs ?? 0, WAIT_MAX_MS) - (partOf(request) ?? 0);
-            if (left <= 0 || ((answer as Results).results ?? [answer as Result]).every(({ state }) => state === "committed")) return { answer };
-            request.timeoutMs = left;
-            if (request.body) {
-              silent.push(at);
+          do {
+            request.timeoutMs = wait.nextPart();
+            const answer = await this.#exchange<T>(replica, request).catch((error: unknown) => {
+              if (request.query.wait && error instanceof Failure && error.problem?.status === 404 && error.problem.field === "id") return error;
+              throw error;
+            });
+            if (!wait.goesOn(answer)) return { answer: answer as T };
+            if (request.stores) {
+              silent.add(at);
               earlier = new Failure(undefined, "the write is stored");
             }
-          }
+          } while (!wait.over && !wait.cutShort);
+          if (!wait.over) this.#moveOn(replica);
+          left--;
+          return undefined;
         } catch (error) {
           const failure = this.#blame(replica, request, error);
-          if (request.body && failure.mayBeStored && !isUnreached(error)) silent.push(at);
+          if (request.stores && failure.mayBeStored && !isUnreached(error)) silent.add(at);
           return failure;
         }
       });
-      if (!(outcome instanceof Failure)) return outcome.answer;
-      if (request.body) earlier = outcome.follow(earlier);
-      const forAVoter = outcome.problem?.status === 410 && VOTERS_PATH.test(request.path) && attempt < this.#config.urls.length;
-      if ((outcome.refused && !forAVoter) || attempt >= attempts) throw outcome;
+      if (outcome instanceof Failure) {
+        if (request.stores) earlier = outcome.follow(earlier);
+        const forAVoter = outcome.problem?.status === 410 && VOTERS_PATH.test(request.path) && attempt < this.#config.urls.length;
+        if ((outcome.refused && !forAVoter) || (!wait.begun && --left <= 0)) throw outcome;
+      } else if (outcome) return outcome.answer;
+      if (wait.over || left <= 0) return wait.outcome() as T;
       await backOff(attempt);
     }
   }
@@ -197,13 +236,17 @@ export class Transport {
   }
 
   /** Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica. */
-  async *stream(request: Request, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
+  async *stream(request: Request, ofLog: boolean, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
+    let asked = ofLog && !request.lastEvent ? performance.now() : undefined; // when it was to start, until it has done so
+    const gone = new Set<number>(); // the replicas that have archived its position
     for (let attempt = 1, replica = this.#failed; ; attempt++, replica++) {
-      const [connection, returns] = [this.#connect(request), this.#returns];
+      const [connection, returns, began] = [this.#connect(request), this.#returns, performance.now()];
+      request.query.waited = asked !== undefined && began - asked > OPENING_MAX_MS && `${Math.ceil(began - asked)}ms`;
       try {
         const response = await this.#send(replica, request, connection.signal);
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-        const stays = () => this.#returns === returns || replica % this.#config.urls.length === 0;
+        let slow = false; // it is then opened again, saying how long it has waited
+        const stays = () => !slow && (this.#returns === returns || replica % this.#config.urls.length === 0);
         for (let rest = ""; stays(); void this.#lookBack(replica)) {
           connection.allow(KEEP_ALIVE_MS);
           const { done, value } = await reader.read();
@@ -214,16 +257,24 @@ export class Transport {
           for (const message of blocks.map(parseMessage)) {
             request.signal?.throwIfAborted();
             if (!stays()) break; // without this message, which could take the session past the first replica
+            slow = asked !== undefined && !request.lastEvent && performance.now() - began > OPENING_MAX_MS;
             request.lastEvent = message.id ?? request.lastEvent;
-            attempt = 1;
+            if (slow) break;
+            [attempt, asked] = [1, undefined];
+            gone.clear();
             yield message;
           }
         }
-        replica = this.#failed - 1; // the first is back, and comes next
+        replica = this.#failed - 1; // which comes next
       } catch (error) {
         if (request.signal?.aborted) return;
         const failure = this.#blame(replica, request, error);
-        if (failure.refused) throw failure;
+        if (request.query.waited && failure.problem?.field === "waited") {
+          [asked, replica] = [undefined, replica - 1]; // a replica of 0.4.0
+          continue;
+        }
+        const forAVoter = failure.problem?.status === 410 && gone.add(replica % this.#config.urls.length).size < this.#config.urls.length;
+        if (failure.refused && !forAVoter) throw failure;
         onInterrupted?.(failure);
       } finally {
         connection.close();
@@ -249,37 +300,50 @@ export class Transport {
       signal?.removeEventListener("abort", abort);
     };
     signal?.addEventListener("abort", abort);
-    allow((partOf(request) ?? 0) + body.length / UPLOAD_BYTES_PER_MS);
+    allow((request.timeoutMs ?? 0) + body.length / UPLOAD_BYTES_PER_MS);
     return { signal: controller.signal, allow, hold, close };
   }
 
   #blame(replica: number, request: Request, error: unknown): Failure {
     request.signal?.throwIfAborted();
     const failure = error instanceof Failure ? error : new Failure(undefined, error);
-    // Concurrent failures move on only once.
-    if (!failure.refused && this.#failed === replica) [this.#failed, this.#lookedAt] = [replica + 1, performance.now()];
+    if (!failure.refused) this.#moveOn(replica);
     return failure;
   }
 
-  /** Asks now and then whether the first replica is back. Nobody awaits that, since a write that met it silent would be in doubt. */
+  /** Concurrent failures move on only once. */
+  #moveOn(replica: number): void {
+    if (this.#failed === replica) [this.#failed, this.#lookedAt] = [replica + 1, performance.now()];
+  }
+
+  /**
+   * Asks now and then whether the first replica is back. Nobody awaits that, since a write that met it silent would be in doubt.
+   *
+   * One answer counts only if the session can't have grown meanwhile, or each of two replicas might lack a part of it. A busy
+   * client therefore asks again as soon as its session has grown. A replica that has that too is in touch with the other.
+   */
   async #lookBack(using: number): Promise<void> {
     const { urls, token, fetch = globalThis.fetch } = this.#config;
-    if (using % urls.length === 0 || this.#calls > 0 || performance.now() - this.#lookedAt < LOOK_EVERY_MS) return;
-    this.#lookedAt = performance.now();
-    const session = this.session.current().join(",");
-    const headers = present({ Authorization: `Bearer ${token}`, [SESSION_HEADER]: session });
+    const grown = this.#served !== "" && this.#served !== this.session.current().join(",");
+    if (using % urls.length === 0 || this.#looking || (!grown && performance.now() - this.#lookedAt < LOOK_EVERY_MS)) return;
+    [this.#looking, this.#served, this.#lookedAt] = [true, "", performance.now()];
     try {
+      const short = this.#shortSession();
+      const session = (Array.isArray(short) ? short : await short).join(",");
+      const headers = present({ Authorization: `Bearer ${token}`, [SESSION_HEADER]: session });
       // The caller sees nothing of the answer, so the session stays as it is.
       const response = await fetch(this.#urlOf(0) + LOOK_PATH, { headers, signal: AbortSignal.timeout(LOOK_PATIENCE_MS) });
       await response.arrayBuffer();
       if (response.status !== 200 || isForeign(response)) return;
+      if (grown || (this.#calls === 0 && this.session.current().join(",") === session)) {
+        this.#failed += urls.length - (this.#failed % urls.length);
+        this.#returns++;
+      } else this.#served = session;
     } catch {
-      return;
+      // It is not back.
+    } finally {
+      this.#looking = false;
     }
-    // If the session has grown, or still may, each of two replicas might lack a part of it.
-    if (this.#calls > 0 || this.session.current().join(",") !== session) return;
-    this.#failed += urls.length - (this.#failed % urls.length);
-    this.#returns++;
   }
 
   #urlOf(replica: number): string {
@@ -291,8 +355,7 @@ export class Transport {
   async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
     request.signal?.throwIfAborted();
     const { token, fetch = globalThis.fetch } = this.#config;
-    const { body, lastEvent, onStale, onForgotten } = request;
-    const timeoutMs = partOf(request);
+    const { body, lastEvent, timeoutMs, onStale, onForgotten } = request;
     const sent = request.tokens ?? (await this.#shortSession());
     const fields = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
     const query = String(new URLSearchParams(fields));
@@ -320,11 +383,6 @@ export class Transport {
     if (before) onForgotten?.(before);
     return response;
   }
-}
-
-/** Returns how much of a call's wait its next request asks for. */
-function partOf({ query, timeoutMs }: Request): number | undefined {
-  return query.wait && timeoutMs ? Math.min(timeoutMs, WAIT_PART_MS) : timeoutMs;
 }
 
 /**

@@ -200,12 +200,6 @@ test("a write takes the replicas in turn, whatever a read finds meanwhile", asyn
   assert.deepEqual(seen.filter((r) => r.body).map((r) => r.url.host), ["a", "b"]);
 });
 
-test("a long wait is asked for in parts", async () => {
-  const { client, seen } = scripted(() => json({ state: "tentative" }));
-  assert.equal((await client.submit(cancel, { wait: "committed", timeoutMs: 120_000 })).state, "tentative");
-  assert.deepEqual(seen.map((r) => r.url.searchParams.get("timeout")), ["50000ms", "50000ms", "20000ms"]);
-});
-
 test("open waits hold up no write", async () => {
   let commit;
   const committed = new Promise((resume) => (commit = resume));

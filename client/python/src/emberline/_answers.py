@@ -7,6 +7,10 @@ from .models import Result, Write
 ANSWERS_MAX = 10_000
 
 
+def holds_slots(result: Result) -> bool:
+    return result.get("outcome") == "booked" or "steps" in result
+
+
 class Answer(NamedTuple):
     """What a retry must know of its write's tentative results."""
 
@@ -28,7 +32,7 @@ class Answers:
     def note(self, results: Iterable[Result]) -> None:
         with self._lock:
             for result in results:
-                ticket, booked = result.get("ticket", ""), result.get("outcome") == "booked" or "steps" in result
+                ticket, booked = result.get("ticket", ""), holds_slots(result)
                 if result.get("state") == "tentative" and (ticket or booked):
                     known = self.of(result["id"])
                     if len(self._newer) >= ANSWERS_MAX:

@@ -13,6 +13,8 @@ import httpx
 
 from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
+from ._unanswered import Unanswered
+from ._wait import Vigil
 from .models import (
     Booking,
     Change,
@@ -182,6 +184,7 @@ class _Run:
     counter: Iterator[int]
     answers: Answers
     session: Session
+    unanswered: Unanswered
     http: httpx.Client
     transport: Transport
 
@@ -220,7 +223,7 @@ class Client:
             # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
             prefix, tokens, pool = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":", Session(saved), http or _default_http(urls)
             transport = Transport(pool, urls, token, tokens, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
-            return _Run(prefix, itertools.count(1), Answers(), tokens, pool, transport)
+            return _Run(prefix, itertools.count(1), Answers(), tokens, Unanswered(tokens), pool, transport)
 
         self._start, self._runs = start, {os.getpid(): start(session)}
 
@@ -368,7 +371,14 @@ class Client:
 
     def report_positions(self, positions: Iterable[Move], *, min_km: float = 5, **options: Unpack[Waiting]) -> Reported:
         """Says where trackers have seen up to 10,000 units. Only those that have gone far are moved, so it is safe to repeat."""
-        return cast(Reported, self._run.transport.call("/v1/positions", {"min_km": min_km, **options}, {"positions": list(positions)}))
+        wait = Vigil(options)
+        query = {"min_km": min_km, **options, "timeout": wait.next_part()}
+        reported: Reported = self._run.transport.call("/v1/positions", query, {"positions": list(positions)}, Vigil({"timeout": query["timeout"]}))
+        # A repeat of the report would have no results, so the rest of a wait is for their ids.
+        for i, result in enumerate(reported["results"]):
+            if wait.goes_on(result) and not wait.over:
+                reported["results"][i] = self._run.transport.call(f"/v1/writes/{quote(result['id'], safe='')}", {"wait": "committed"}, wait=wait)
+        return reported
 
     def fleet_map(self, since: str = "", **options: Unpack[Reading]) -> FleetMap:
         """Returns the fleet as GeoJSON, or only the units that have changed since an earlier answer's cursor."""
@@ -436,7 +446,7 @@ class Client:
         if changes is not None:
             query |= selecting(changes) | {"changes": "true"}
         shown = ""
-        for message in self._run.transport.stream("/v1/events", query, after, on_interrupted):
+        for message in self._run.transport.stream("/v1/events", query, after, not (writes or bookings) and changes is None, on_interrupted):
             if message.event not in ("committed", "changed", "booking", "changes"):
                 continue
             # The id joins the session, so that no later read goes back on the event. It covers the one before.
@@ -458,16 +468,23 @@ class Client:
         plain = [keeping(write) if self._keep else write for write in writes]
         ticketed = [self._run.answers.ticketed(write) for write in plain]
         try:
-            try:
-                answer = self._run.transport.call(path, options, body(ticketed))
-            except Failure as failure:
-                if not (failure.problem and failure.problem.get("field", "").endswith("ticket")) or ticketed == plain:
-                    raise
-                # The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
-                answer = self._run.transport.call(path, options, body(plain))
+            with self._run.unanswered.sending(writes):
+                try:
+                    answer = self._run.transport.call(path, options, body(ticketed))
+                except Failure as failure:
+                    if not (failure.problem and failure.problem.get("field", "").endswith("ticket")) or ticketed == plain:
+                        raise
+                    # The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
+                    answer = self._run.transport.call(path, options, body(plain))
         except Failure as failure:
             failure.writes = writes
             raise
+        except RuntimeError as error:
+            if not self._run.http.is_closed:
+                raise
+            closed = Failure("no answer: the client has been closed")
+            closed.writes = writes
+            raise closed from error
         self._run.answers.note(answer.get("results", [answer]))
         return answer
 
@@ -482,9 +499,10 @@ class Client:
 
 
 def keeping(write: Mapping[str, Any]) -> Write:
-    if write.get("plan"):
-        return cast(Write, {"keep": True, **write})
-    return cast(Write, {**write, **{op: {"keep": True, **write[op]} for op in ("book", "amend") if write.get(op)}})
+    def kept(fields: Mapping[str, Any]) -> Mapping[str, Any]:
+        return {**fields, "keep": True} if fields.get("keep") is None else fields
+
+    return cast(Write, kept(write) if write.get("plan") else {**write, **{op: kept(write[op]) for op in ("book", "amend") if write.get(op)}})
 
 
 def selecting(options: Mapping[str, Any]) -> dict[str, Any]:

@@ -9,6 +9,7 @@ from typing import Any
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
+from ._wait import Vigil
 from .models import Problem, Write
 
 SESSION_HEADER = "Emberline-Session"
@@ -16,8 +17,9 @@ KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
 JOIN_PATH = "/v1/session"
 VOTERS_PATHS = "/v1/log", "/history"  # where another replica's 410 is no reason to give up
 LINE_BYTES_MAX = 6000  # the longest query or header that is sent as one, since proxies commonly allow 8 KiB
-WAIT_PART_S = 50  # the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
-WAIT_MAX_S = 600  # as at a replica
+JOIN_BYTES_MAX = 256 << 10  # about how much of tokens one request joins, since proxies commonly allow 1 MiB
+JOIN_TOKEN_BYTES_MIN = 128  # what each counts as at least, since a replica takes only 4,096
+OPENING_MAX_S = 3  # how long a stream may take to open, and still start at the replica's present
 LOOK_EVERY_S = 30
 LOOK_PATIENCE_S = 5
 LOOK_PATH = "/v1/resources?limit=1"  # a read that a replica serves only if it has all that the session has
@@ -79,7 +81,9 @@ class Transport:
         self._failed = 0  # counts moves to the next replica
         self._returns = 0  # counts the looks that have found the first one back
         self._looked_at = time.monotonic()  # or when it last moved on
-        self._calls = 0  # under way
+        self._calls = 0  # the writes and the waits for a commit that are under way
+        self._looking = False
+        self._served: tuple[str, ...] = ()  # the session of the last look, if that was served while the session was in use
         self._joining = threading.Lock()
         self._joins = 0  # counts those that have begun
         self._joined: tuple[int, str | Failure] = 0, ""  # the number of the last that has ended, and its outcome
@@ -94,56 +98,81 @@ class Transport:
                 self._joins += 1
                 tokens = self._session.tokens
                 try:
-                    joined = self.call(JOIN_PATH, {"tokens": ",".join(tokens)})["session"]
+                    joined = self._join(tokens)
                     self._session.advance(tokens, joined)
+                    self._joined = self._joins, joined
                 except Failure as failure:
-                    joined = failure
-                self._joined = self._joins, joined
+                    self._joined = self._joins, failure
             outcome = self._joined[1]
         if isinstance(outcome, Failure):
             raise Failure(str(outcome), outcome.problem) from outcome
         return (outcome,)
 
-    def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
+    def _join(self, tokens: Sequence[str]) -> str:
+        part: list[str] = []  # it begins with the union of the earlier parts
+        size = 0
+        for count, token in enumerate(tokens, 1):
+            part.append(token)
+            size += max(len(token), JOIN_TOKEN_BYTES_MIN)
+            if size >= JOIN_BYTES_MAX or count == len(tokens):
+                part, size = [self.call(JOIN_PATH, {"tokens": ",".join(part)}).get("session")], 0
+                if not part[0]:
+                    raise Failure("the answer to a join has no session")
+        return part[0]
+
+    def call(self, path: str, options: Mapping[str, Any], body: object = None, wait: Vigil | None = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
+        counted = bool(body or options.get("wait"))
         with self._lock:
-            self._calls += 1
+            self._calls += counted
         try:
-            return self._repeat(path, options, body)
+            return self._repeat(path, options, body, wait or Vigil(options))
         finally:
             with self._lock:
-                self._calls -= 1
+                self._calls -= counted
             self._look_back(self._failed)
 
-    def _repeat(self, path: str, options: Mapping[str, Any], body: object) -> Any:
+    def _repeat(self, path: str, options: Mapping[str, Any], body: object, wait: Vigil) -> Any:
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
         tokens = list(self._short_session()) if body else [] if path == JOIN_PATH else None
         earlier: Failure | None = None
         silent: set[int] = set()  # the replicas that may have stored the write
+        left = self._attempts
         # The call takes the replicas in turn, whatever other calls find meanwhile.
         for attempt, replica in enumerate(itertools.count(self._failed), 1):
             at = replica % len(self._urls)
-            if silent - {at} and options.get("retry") is not False:
+            if silent - {at} and options.get("retry") is not False and not wait.booked:
                 options = {**options, "retry": True}
             try:
-                while options.get("wait") and (options.get("timeout") or 0) > WAIT_PART_S:
-                    answer = self._exchange(replica, path, {**options, "timeout": WAIT_PART_S}, body, tokens)
-                    if all(result.get("state") == "committed" for result in answer.get("results", [answer])):
+                while True:
+                    try:
+                        answer = self._exchange(replica, path, {**options, "timeout": wait.next_part()}, body, tokens)
+                    except Failure as failure:
+                        if not (options.get("wait") and failure.problem and failure.problem["status"] == 404 and failure.problem.get("field") == "id"):
+                            raise
+                        answer = failure
+                    if not wait.goes_on(answer):
                         return answer
-                    options = {**options, "timeout": min(options["timeout"], WAIT_MAX_S) - WAIT_PART_S}
                     if body:
                         silent.add(at)
                         earlier = Failure("the write is stored")
-                return self._exchange(replica, path, options, body, tokens)
+                    if wait.over or wait.cut_short:
+                        break
+                if not wait.over:
+                    self._move_on(replica)
+                    left -= 1
             except Failure as failure:
                 if body:
                     if failure.may_be_stored and not isinstance(failure.__cause__, (httpx.ConnectError, httpx.ConnectTimeout)):
                         silent.add(at)
                     failure.follow(earlier)
                     earlier = failure
+                left -= not wait.begun
                 for_a_voter = failure.problem and failure.problem["status"] == 410 and path.endswith(VOTERS_PATHS) and attempt < len(self._urls)
-                if (failure.refused and not for_a_voter) or attempt >= self._attempts:
+                if (failure.refused and not for_a_voter) or left <= 0:
                     raise
+            if wait.over or left <= 0:
+                return wait.outcome()
             back_off(attempt)
 
     def _exchange(self, replica: int, path: str, options: Mapping[str, Any], body: object, tokens: list[str] | None) -> Any:
@@ -155,27 +184,42 @@ class Transport:
                 raise Failure(f"the answer is not JSON: {error}") from error
 
     def stream(
-        self, path: str, options: Mapping[str, Any], after: str, on_interrupted: Callable[[Failure], object] | None
+        self, path: str, options: Mapping[str, Any], after: str, of_log: bool, on_interrupted: Callable[[Failure], object] | None
     ) -> Iterator[ServerSentEvent]:
         """Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica."""
-        attempt = 0
+        asked = time.monotonic() if of_log and not after else None  # when it was to start, until it has done so
+        gone: set[int] = set()  # the replicas that have archived its position
+        attempt, replica = 0, self._failed
         while True:
-            replica, returns = self._failed, self._returns
+            began, returns = time.monotonic(), self._returns
+            waited = f"{began - asked:.3f}s" if asked is not None and began - asked > OPENING_MAX_S else None
             try:
-                with self._send(replica, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
+                with self._send(replica, path, {**options, "waited": waited}, last_event=after, silence=KEEP_ALIVE_S) as response:
                     for message in EventSource(response).iter_sse():
                         if self._returns > returns and replica % len(self._urls):
                             break  # without this message, which could take the session past the first replica
+                        slow = asked is not None and not after and time.monotonic() - began > OPENING_MAX_S
                         after, attempt = message.id or after, 0
+                        if slow:
+                            break  # to open it again, saying how long it has waited
+                        asked, gone = None, set()
                         yield message
                         self._look_back(replica)
                     else:
                         raise Failure("the stream ended")
+                replica = self._failed
             except Failure as failure:
-                if failure.refused:
+                if waited and failure.problem and failure.problem.get("field") == "waited":  # a replica of 0.4.0
+                    asked = None
+                    continue
+                archived = failure.problem and failure.problem["status"] == 410
+                if archived:
+                    gone.add(replica % len(self._urls))
+                if failure.refused and not (archived and len(gone) < len(self._urls)):
                     raise
                 if on_interrupted:
                     on_interrupted(failure)
+                replica += 1
             attempt += 1
             back_off(attempt)
 
@@ -246,23 +290,33 @@ class Transport:
     def _look_back(self, using: int) -> None:
         """Asks now and then whether the first replica is back. It does so aside, since a write that met it silent would be in doubt."""
         with self._lock:
-            if using % len(self._urls) == 0 or self._calls or time.monotonic() - self._looked_at < LOOK_EVERY_S:
+            grown = self._served not in ((), self._session.tokens)
+            if using % len(self._urls) == 0 or self._looking or not grown and time.monotonic() - self._looked_at < LOOK_EVERY_S:
                 return
-            self._looked_at = time.monotonic()
-        with suppress(RuntimeError):  # no thread can start while the interpreter exits
-            threading.Thread(target=self._look, name="emberline-look", daemon=True).start()
+            self._looking, self._served, self._looked_at = True, (), time.monotonic()
+        try:
+            threading.Thread(target=lambda: self._look(grown), name="emberline-look", daemon=True).start()
+        except RuntimeError:  # no thread can start while the interpreter exits
+            self._looking = False
 
-    def _look(self) -> None:
-        """The answer counts only while the session can't have grown, or each of two replicas might lack a part of it."""
-        tokens = self._session.tokens
-        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(tokens)}
-        with suppress(httpx.HTTPError, RuntimeError):  # the latter if the client has been closed
+    def _look(self, grown: bool) -> None:
+        """One answer counts only if the session can't have grown meanwhile, or each of two replicas might lack a part of it.
+
+        A busy client therefore asks again as soon as its session has grown. A replica that has that too is in touch with the other.
+        """
+        served, tokens = False, self._session.tokens
+        with suppress(Failure, httpx.HTTPError, RuntimeError):  # the last if the client has been closed
+            tokens = self._short_session()
+            headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(tokens)}
             response = self._http.get(self._urls[0] + LOOK_PATH, headers=present(headers), timeout=LOOK_PATIENCE_S)
-            if response.status_code == 200 and not is_foreign(response):
-                with self._lock:
-                    if not self._calls and self._session.tokens == tokens:
-                        self._failed += len(self._urls) - self._failed % len(self._urls)
-                        self._returns += 1
+            served = response.status_code == 200 and not is_foreign(response)
+        with self._lock:
+            self._looking = False
+            if served and (grown or not self._calls and self._session.tokens == tokens):
+                self._failed += len(self._urls) - self._failed % len(self._urls)
+                self._returns += 1
+            elif served:
+                self._served = tokens
 
 
 def join_list(items: Iterable[str]) -> str:

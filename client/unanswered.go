@@ -1,0 +1,63 @@
+package client
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+)
+
+// lossesMax bounds the length of the token that counts them.
+const lossesMax = 64
+
+// unanswered keeps an edit whose answer was lost from superseding the session's next one. Counters see to that within
+// one CLIENT. Otherwise the session must be told, since it lacks the place that a replica may have given the lost edit.
+type unanswered struct {
+	mu     sync.Mutex
+	losses int    // the calls with edits that have gone unanswered since one was answered
+	client string // of the last one's edits
+}
+
+// severalClients is no CLIENT, since no id has a space.
+const severalClients = " "
+
+var counter = regexp.MustCompile(`:[1-9][0-9]{0,10}$`)
+
+// clientOf returns the CLIENT of the writes that may have a place in the order of edits, or "" if none may.
+func clientOf(writes []Write) (client string) {
+	for i := range writes {
+		if w := &writes[i]; w.Seen == nil && w.Told == nil && (w.Book == nil || w.Book.Request != "") {
+			own := counter.ReplaceAllString(w.ID, ":")
+			if client != "" && client != own {
+				return severalClients
+			}
+			client = own
+		}
+	}
+	return client
+}
+
+// lossToken is the session token for so many lost answers. A replica of 0.4.0 takes it for commit 0.
+func lossToken(losses int) string { return strings.Repeat("0", 1+min(losses, lossesMax)) }
+
+// sending comes before writes are sent in a session. The caller must then call done with their error.
+func (u *unanswered) sending(s *session, writes []Write) (done func(error)) {
+	client := clientOf(writes)
+	if client == "" {
+		return func(error) {}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	known := u.losses
+	if known > 0 && (client != u.client || client == severalClients) {
+		s.advance([]string{lossToken(known - 1)}, lossToken(known))
+	}
+	return func(err error) {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if MayBeStored(err) {
+			u.losses, u.client = u.losses+1, client
+		} else if err == nil && u.losses == known {
+			u.losses = 0
+		}
+	}
+}
