@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type series struct {
 	writes []client.Write
 	about  []string // each write in words
 	again  string   // what to do if they may or may not have been stored
+	later  string   // how to learn of a tentative one that turns out otherwise, if not from the list of changes
 }
 
 func (s *series) add(w client.Write, about string) {
@@ -104,6 +106,8 @@ func (s *series) send(ctx context.Context, d *desk, opts ...client.Option) ([]cl
 	})
 	if err != nil && mayBeStored {
 		err = despite(err, fmt.Sprintf("%d of %d writes are known to be stored, and more may be. %s", len(results), len(s.writes), s.again))
+	} else if err != nil && earlier != nil && !errors.Is(err, client.ErrConflict) {
+		err = despite(err, "An earlier command may have stored these writes. "+s.again)
 	}
 	return results, err
 }
@@ -158,7 +162,7 @@ func (s *series) report(d *desk, results []client.Result, wait waitFlags, out js
 	}
 	state := "All are final."
 	if tentative > 0 {
-		state = fmt.Sprintf("%d of %d are TENTATIVE, and `emberline changes` lists any that turn out otherwise.", tentative, len(results))
+		state = fmt.Sprintf("%d of %d are TENTATIVE, and %s.", tentative, len(results), cmp.Or(s.later, "`emberline changes` lists any that turn out otherwise"))
 	}
 	if err := out.print(d, client.Results{Results: results}, append(rows, []string{strings.Join(sum, ", ") + ". " + state})...); err != nil {
 		return err
