@@ -47,7 +47,7 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		all, err := client.Collect(d.Changes(ctx, filter, c.view()))
+		all, err := c.read(ctx, d, filter)
 		all = c.chosen(all, client.NameIn(d.file.Bearer))
 		changes := all
 		if !c.Past {
@@ -67,11 +67,31 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
+// read returns the changes to the bookings that are named, or else all. A refilled change names only the first of its losses.
+func (c *changesCmd) read(ctx context.Context, d *desk, filter client.Filter) (found []client.Change, err error) {
+	if len(c.Bookings) == 0 {
+		return client.Collect(d.Changes(ctx, filter, c.view()))
+	}
+	for _, filter.Apart = range []bool{false, true} {
+		wanted := slices.DeleteFunc(slices.Clone(c.Bookings), func(id string) bool {
+			return slices.ContainsFunc(found, func(change client.Change) bool { return change.Booking == id || change.FilledBy == id })
+		})
+		if len(wanted) == 0 {
+			break
+		}
+		for change, err := range d.Changes(ctx, filter, c.view()) {
+			if err != nil {
+				return nil, err
+			} else if slices.Contains(wanted, change.Booking) || slices.Contains(wanted, change.FilledBy) {
+				found = append(found, change)
+			}
+		}
+	}
+	return found, nil
+}
+
 // chosen keeps the user's own changes, told or not: those stay until they are acknowledged.
 func (c *changesCmd) chosen(all []client.Change, user string) []client.Change {
-	all = slices.DeleteFunc(all, func(change client.Change) bool {
-		return len(c.Bookings) > 0 && !slices.Contains(c.Bookings, change.Booking) && !slices.Contains(c.Bookings, change.FilledBy)
-	})
 	listed := len(all)
 	all = slices.DeleteFunc(all, func(change client.Change) bool { return change.ToldBy != "" && change.Owner != user && !c.WithTold })
 	if len(all) < listed {

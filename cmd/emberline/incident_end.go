@@ -74,7 +74,8 @@ func (f incidentFlags) end(ctx context.Context, d *desk, e ending, flags *notedF
 	if len(bookings) == 0 {
 		return exitError{exitNotFound, fmt.Errorf("nothing was changed: this replica knows no such booking of %q with time to give back", f.Incident)}
 	}
-	s, verbs := series{again: "Repeating the command is harmless."}, map[string]int{}
+	// The list of changes has only what differs for a booking's owner, so it lacks a dispatcher's cancel that has not stood.
+	s, verbs := series{again: "Repeating the command is harmless.", later: "`emberline watch` tells you if one is rejected after all. Its booking then stays in `emberline list --incident`"}, map[string]int{}
 	for i, b := range bookings {
 		if span := phrase.Span(b.Slots); span.Start.Before(d.minute()) && (!span.Start.Before(e.from) || !span.End.After(d.minute())) {
 			return invalidIf(fmt.Errorf("nothing was changed: --at %s would erase time that %s has worked (%s); name a later time with its day, or release that booking by its id",

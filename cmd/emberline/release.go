@@ -37,7 +37,7 @@ func (c *releaseCmd) Run(ctx context.Context, h home) error {
 				return fmt.Errorf("--at: %w", err)
 			}
 		}
-		return c.submit(ctx, d, client.Write{Release: release})
+		return c.giveBack(ctx, d, c.Booking, client.Write{Release: release})
 	})
 }
 

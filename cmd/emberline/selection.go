@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"emberline/client"
+	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
@@ -124,7 +125,7 @@ func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Fil
 	}
 	found = slices.DeleteFunc(found, func(id string) bool { return latest[id].ID != "" })
 	missed, err := f.readDuring(ctx, d, slices.Compact(slices.Sorted(slices.Values(found))))
-	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return !holdsTime(b) })
+	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return !holdsTime(b) || !d.selects(filter, b) }) // it may have left the list
 	start := func(b client.Booking) (first int64) {
 		first = math.MaxInt64
 		for _, s := range b.Slots {
@@ -135,6 +136,15 @@ func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Fil
 	bookings := slices.AppendSeq(missed, maps.Values(latest))
 	slices.SortFunc(bookings, func(a, b client.Booking) int { return cmp.Or(cmp.Compare(start(a), start(b)), cmp.Compare(a.ID, b.ID)) })
 	return bookings, err
+}
+
+// selects reports whether a booking has the owner and the labels that a filter asks for.
+func (d *desk) selects(filter client.Filter, b client.Booking) bool {
+	if filter.Mine && filter.Owner == "" {
+		filter.Owner = client.NameIn(d.file.Bearer)
+	}
+	matches := func(wanted, label string) bool { return fold.Key(wanted) == "" || fold.Key(wanted) == fold.Key(label) }
+	return (filter.Owner == "" || filter.Owner == b.Owner) && matches(filter.Crew, b.Crew) && matches(filter.Incident, b.Incident)
 }
 
 // mine returns the bookings that the user's name owns: those in the profile, and then the other active ones.
