@@ -227,6 +227,7 @@ func TestCommandLineClash(t *testing.T) {
 	l.settle()
 	next, _ := engine.watch("")
 	next("CHANGED  e41:1  final  booked D-2 .*held by h7:1.*it was booked D-1")
+	next(`e41:1  final  its crew is "Engine"`)
 	engine.expect("free dozer:20km"+window+"--near D-1", 0, "1 free", `11\.1 +D-3`)
 	engine.expect("amend e41:1 D-3"+window, 0, "booked D-3")
 	next("final  booked D-3")
