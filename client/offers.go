@@ -52,6 +52,7 @@ type OfferTerms struct {
 	Request  string   // only the requests with this number or booking
 	WithinKM *float64 // from where the crew asked; 100 if nil
 	Gaps     bool     // offer a crew most of its unit even if nothing can fill the rest
+	Most     int      // list only so many with an offer, and as many without; all if zero
 }
 
 // Offers proposes units for the unfilled requests, and none twice for one time. It stores nothing.
@@ -62,6 +63,9 @@ func (c *Client) Offers(ctx context.Context, t OfferTerms, opts ...Option) (Offe
 	}
 	if t.WithinKM != nil {
 		r.setNumber("within_km", *t.WithinKM)
+	}
+	if t.Most != 0 {
+		r.setNumber("most", float64(t.Most))
 	}
 	if t.Gaps {
 		r.query.Set("gaps", "true")

@@ -108,7 +108,7 @@ func (c *fillCmd) bookOne(ctx context.Context, d *desk) (*client.Book, error) {
 	return o.Book, nil
 }
 
-// warnOfOtherKinds is needed because a request asks for what its last book did, even if that was refused.
+// warnOfOtherKinds is for the levels at which a request asks for what its last book did, even if that was refused.
 func (c *fillCmd) warnOfOtherKinds(ctx context.Context, d *desk, u client.Unfilled) {
 	kindOf := func(unit string) string {
 		r, _ := d.Resource(ctx, unit) // the book reports a unit that is unknown
@@ -131,16 +131,18 @@ func (c *fillCmd) warnOfOtherKinds(ctx context.Context, d *desk, u client.Unfill
 // bookAsNamed asks for the units that the user has named, or else for the request's own.
 func (c *fillCmd) bookAsNamed(ctx context.Context, d *desk, u client.Unfilled) (*client.Book, error) {
 	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Override: c.Override}
-	if d.hasMends(ctx) {
-		book.IfUnfilled = u.Listed()
-	}
+	listed := u.Listed()
 	if len(c.Resources) != len(u.Needs) {
 		u.Needs = slices.DeleteFunc(slices.Clone(u.Needs), func(n client.Need) bool { return !n.End.After(d.reading.Now) })
 	}
 	if len(c.Resources) > 0 && len(c.Resources) != len(u.Needs) {
 		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s that are still to come, or none", len(u.Needs), u.Request))
 	}
-	c.warnOfOtherKinds(ctx, d, u)
+	if d.hasMends(ctx) {
+		book.IfUnfilled = listed
+	} else {
+		c.warnOfOtherKinds(ctx, d, u)
+	}
 	if d.isAnothers(u.Owner) {
 		book.For = u.Owner
 	}

@@ -74,6 +74,12 @@ func (c *limitPutCmd) Run(ctx context.Context, h home) (err error) {
 		return err
 	}
 	return c.at(h, func(d *desk) error {
+		limits, _ := d.AllowStale(func() {}).Limits(ctx, client.Timeout(0)) // if the replica can't be read, the write reports that
+		if !slices.ContainsFunc(limits, func(l client.Limit) bool { return l.ID == c.Limit }) {
+			if i := slices.IndexFunc(limits, func(l client.Limit) bool { return fold.Same(l.ID, c.Limit) }); i >= 0 {
+				put.ID = limits[i].ID // or there would be two, of which the lower binds
+			}
+		}
 		binds := func(r client.Listing) bool {
 			return fold.Same(r.Kind, c.Kind) || slices.ContainsFunc(r.Tags, func(tag string) bool { return fold.Same(tag, c.Tag) })
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"reflect"
 	"slices"
@@ -20,28 +21,6 @@ type reachFlag struct {
 	Within float64 `default:"100" env:"-" placeholder:"KM" help:"How far to look for a unit like the one that was wanted. Default: ${default}."`
 }
 
-// searchFor returns a search for what is like a need's first choice, from where the crew asked. It has no kind if that is a resource which the fleet lacks.
-func (f reachFlag) searchFor(ctx context.Context, d *desk, u *client.Unfilled, n client.Need) (client.Fallback, error) {
-	if n.Resource == "" {
-		search := n.Else[0]
-		search.WithinKM = max(search.WithinKM, f.Within)
-		return search, nil
-	}
-	r, err := d.Resource(ctx, n.Resource)
-	if absent(err) {
-		return client.Fallback{}, nil
-	}
-	near := &client.Point{Lat: r.Lat, Lon: r.Lon}
-	if i := slices.IndexFunc(u.Places, func(p client.Place) bool { return p.Resource == n.Resource }); i >= 0 {
-		near = &u.Places[i].Point
-	}
-	search := client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: near, WithinKM: f.Within}
-	if len(n.Else) > 0 { // the crew has said what it would take instead
-		search.Tags, search.Where = n.Else[0].Tags, n.Else[0].Where
-	}
-	return search, err
-}
-
 type unfilledCmd struct {
 	Kind    string `env:"-" help:"Only the requests for this kind of unit."`
 	Most    int    `env:"-" default:"50" help:"List no more than this many, or all with 0. Default: ${default}."`
@@ -54,11 +33,11 @@ type unfilledCmd struct {
 }
 
 func (*unfilledCmd) Help() string {
-	return `A request is listed if it was refused, lost or diverted, no active booking fills it, and its time is not over. FREE has the nearest units of the same kind and tags.
+	return `A request is listed if it was refused, lost or diverted, no active booking fills it, and its time is not over. FREE has the units that "emberline fill --all" would book.
 
 "emberline fill REQUEST" books one, "emberline fill --all" as many as it can, and "emberline cancel BOOKING" withdraws it.
 
-Below those come the doubles: bookings with one owner and number, at the same time. Cancel the one that is spare.`
+Below those come the doubles: bookings with one owner and number, at the same time. Cancel the one that is spare, with --keeping and the other.`
 }
 
 func (c *unfilledCmd) Run(ctx context.Context, h home) error {
@@ -85,14 +64,22 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 		}
 		requests = append(requests, u)
 	}
-	if !c.JSON {
-		each, err := readEach(ctx, "Finding free units", requests, func(ctx context.Context, u client.Unfilled) ([][]string, error) {
-			return c.rowsOf(ctx, d, &u)
-		})
-		if err != nil {
+	if !c.JSON && len(requests) > 0 {
+		all, err := d.Offers(ctx, client.OfferTerms{UnfilledFilter: filter, WithinKM: &c.Within, Most: len(requests)}, c.view())
+		if p, refused := errors.AsType[*client.Problem](err); err != nil && !(refused && p.Status == http.StatusForbidden) { // a crew gets only its own
 			return err
 		}
-		rows = append(rows, slices.Concat(each...)...)
+		free := map[string]string{}
+		for _, o := range all.Offers {
+			if free[o.Booking] = "none"; o.Book != nil {
+				free[o.Booking] = offerWords(o)
+			} else if len(o.MayBeFilledBy) > 0 {
+				free[o.Booking] = ""
+			}
+		}
+		for i := range requests {
+			rows = append(rows, rowsOf(&requests[i], cmp.Or(free[requests[i].Booking], "-"))...)
+		}
 	}
 	if len(requests) == 0 {
 		d.warnOfUnknownIncident(ctx, c.Incident)
@@ -101,21 +88,18 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 	return c.print(d, requests, rows...)
 }
 
-// rowsOf returns a row for each run of equal needs in a request.
-func (c *unfilledCmd) rowsOf(ctx context.Context, d *desk, u *client.Unfilled) (rows [][]string, _ error) {
+// rowsOf returns a row for each run of equal needs in a request. The first says what is free for them all.
+func rowsOf(u *client.Unfilled, free string) (rows [][]string) {
 	for needs := u.Needs; len(needs) > 0; {
 		n, count := needs[0], 1
 		for count < len(needs) && reflect.DeepEqual(needs[count], n) {
 			count++
 		}
-		free, err := c.freeFor(ctx, d, u, n)
-		if needs = needs[count:]; err != nil {
-			return nil, err
-		}
 		when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
 		rows = append(rows, []string{u.Request, withPriority(u.Incident, u.Priority), wantedBy(n, count), when, free, whyUnfilled(*u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+		needs, free = needs[count:], ""
 	}
-	return rows, nil
+	return rows
 }
 
 func wantedBy(n client.Need, count int) string {
@@ -151,28 +135,6 @@ func stillToCome(n client.Need, now time.Time) (rest client.Need, ok bool) {
 		n.Start = now
 	}
 	return n, n.Start.Before(n.End)
-}
-
-// freeFor names the nearest units that could fill a need.
-func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, n client.Need) (string, error) {
-	const shown = 3
-	like, err := c.searchFor(ctx, d, u, n)
-	n, ahead := stillToCome(n, d.reading.Now)
-	if err != nil || like.Kind == "" || like.Near == nil || !ahead {
-		return "-", err
-	}
-	var free []string
-	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags, Where: like.Where}
-	for r, err := range d.Available(ctx, search, c.view(), client.PageSize(shown)) {
-		if p, refused := errors.AsType[*client.Problem](err); refused && p.Field == "where" { // one crew's condition must not hide the other requests
-			return "unknown, since its condition is too costly", nil
-		} else if err != nil {
-			return "", err
-		} else if free = append(free, fmt.Sprintf("%s (%.0f km)", r.ID, r.DistanceKM)); len(free) == shown {
-			break
-		}
-	}
-	return cmp.Or(strings.Join(free, ", "), "none"), nil
 }
 
 // isUnfilled reports whether a cancel of an id would withdraw a request.

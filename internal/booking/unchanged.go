@@ -119,7 +119,7 @@ func (r *Request) fillsAnotherNeed(view state.Reader, id string) bool {
 	} else if _, filled := r.rival(view, id); filled && r.isCoveredBook() { // see mayDouble
 		return false
 	}
-	// Another dispatcher's refused fill restates a need from a later minute on, and maybe in parts. So what is
+	// A crew that asks again restates its need from a later minute on, and maybe in parts. So what is
 	// compared is the number of units in each minute that is still to come.
 	steps, now := map[schema.Minute]int{}, max(r.moment, view.Season().Before)
 	count := func(w schema.Window, units int) {

@@ -73,9 +73,9 @@ func TestAFillNeedsItsRequestAsItWasListed(t *testing.T) {
 			f.do("a:2", wants("C60-120").numbered("E-7"), "booked C60-120")
 			f.do("a:3", ending("a:2", ana), "applied")
 		}, "rejected changed", nil},
-		"tried in vain for the rest of its time": {func(f *fire) {
+		"asked for the rest of its time": {func(f *fire) {
 			f.now = 80
-			f.do("hq:1", wants("A80-120").filling("a:1", "A60-120"), "rejected held")
+			askAgain("A80-120")(f)
 		}, "booked B60-120", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,6 +91,13 @@ func TestAFillNeedsItsRequestAsItWasListed(t *testing.T) {
 			withdraw(f)
 			camp.returns("rejected held", "rejected held")
 			f.unfilled()
+		},
+		"a refused one leaves the need as it is, and can be tried again": func(f *fire) {
+			leaveUnfilled(f)
+			f.do("b:2", wants("C10-400").from(ben), "booked C10-400")
+			f.do("hq:1", wants("C70-90").filling("a:1", "A60-120"), "rejected held")
+			f.unfilled("E-7 ana A60-120 held")
+			f.do("hq:2", wants("B70-90").filling("a:1", "A60-120"), "booked B70-90")
 		},
 		"the crew is told, even if the time is over by then": func(f *fire) {
 			leaveUnfilled(f)

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
 
 func TestAFillWithAUnitOfAnotherKindSaysWhatThatDoes(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1})
+	l := up(t, cluster.Spec{Voters: 1, Level: booking.MendsLevel - 1})
 	dispatch := l.as("hq", trust.Dispatcher, "voter-1")
 	dispatch.expect("book H-1"+thatDay+"--wait", 0)
 	dispatch.expect("book T-14"+thatDay+"--wait", 0)
@@ -19,6 +20,24 @@ func TestAFillWithAUnitOfAnotherKindSaysWhatThatDoes(t *testing.T) {
 	dispatch.expect("unfilled", 0, "A-5 +Cedar +T-14")
 	dispatch.expect("fill A-5 H-1 --wait", 3, "now for helicopter")
 	dispatch.expect("unfilled", 0, "A-5 +Cedar +H-1")
+}
+
+func TestARefusedFillLeavesItsRequestAsItWas(t *testing.T) {
+	dispatch := up(t, cluster.Spec{Voters: 1}).as("hq", trust.Dispatcher, "voter-1")
+	dispatch.expect("book H-1 T-14"+thatDay+"--wait", 0)
+	dispatch.expect("book H-1"+thatDay+"--id hq:2 --for h7 --incident Cedar --request A-5 --wait", 3)
+	dispatch.expect("fill A-5 T-14 --wait", 3, "To withdraw it: emberline cancel hq:2\n")
+	dispatch.expect("unfilled", 0, "A-5 +Cedar +H-1 .* hq:2")
+}
+
+func TestTheListOfUnfilledRequestsShowsWhatFillWouldBook(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.importFleet("id,kind,lat,lon,tags\nD-1,dozer,44,-121,type2\nD-2,dozer,44.1,-121,type1\n")
+	u.expect("book D-1"+thatDay+"--wait", 0)
+	u.expect("book D-1"+thatDay+"--id a:1 --wait", 3)
+	u.expect("book D-1"+thatDay+"--id a:2 --wait", 3)
+	u.expect("unfilled", 0, `\na:1 .* D-2 \(11 km\) .*\na:2 .* none `)
+	u.expect("fill --all --wait", 0, `\na:1 .* D-2 \(11 km\)\na:2 .* nothing`)
 }
 
 func TestDispatchFillsWhatACampCouldNotGet(t *testing.T) {

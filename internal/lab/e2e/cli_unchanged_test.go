@@ -264,3 +264,11 @@ func TestALostExtensionIsWithdrawnFromTheHomeThatMadeIt(t *testing.T) {
 	crew.expect("unfilled", 0, "No unfilled requests")
 	crew.expect("show e41:1", 0, `active, final\nHolds +T-14`)
 }
+
+func TestSlipsInALimitsNameAndAnExportsAreCaught(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("limit put flight-day 8h 24h --kind helicopter --wait", 0)
+	u.expect("limit put Flight-Day 10h 24h --kind helicopter --wait", 0)
+	u.expect("limit", 0, `^.*\nflight-day .* 10 hours .*\n$`)
+	u.expect("export units.geojson", 2, "--format fleet")
+}

@@ -93,7 +93,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	named := cmp.Or(m.records[b.request], new(record))
 	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
 	wants := leavesWant(cause) || m.misjudged || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
-	wants = wants && !b.stale
+	wants = wants && e.Write.Book.IfUnfilled == nil
 	switch w := m.wants[key]; {
 	case b.cancelled && m.isFill(e, b, w):
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
