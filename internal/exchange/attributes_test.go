@@ -66,6 +66,21 @@ func TestAnExportedFleetChangesNothing(t *testing.T) {
 	}
 }
 
+func TestASpreadsheetsFormOfAValueIsNoChange(t *testing.T) {
+	for _, c := range []struct {
+		known, cell string
+		changes     bool
+	}{
+		{"4000", "4,000", false}, {"4000", "4 000", false}, {"4000", "4000.0", false}, {"Bas\u00edn", "Basi\u0301n", false},
+		{"4,000", "4000", true}, {"4", "4.000", true}, {"7", "007", true}, {"acme", "Acme", true}, {"0", "", true},
+	} {
+		rest, _ := Row{Resource: client.Resource{Attributes: map[string]string{"a": c.cell}}}.Changes(client.Resource{Attributes: map[string]string{"a": c.known}})
+		if (rest.Attributes != nil) != c.changes {
+			t.Errorf("%q in place of %q sets %q", c.cell, c.known, rest.Attributes)
+		}
+	}
+}
+
 func TestAMapThatAGISHasSavedSaysOnlyWhatTheUnitsAre(t *testing.T) {
 	feature := func(properties string) string {
 		return `{"type": "Feature", "geometry": {"type": "Point", "coordinates": [2, 1]}, "properties": {"kind": "t", "tags": [], ` + properties + `}}`

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/fold"
@@ -44,22 +46,31 @@ func (r Row) Over(known client.Resource) client.Resource {
 }
 
 // Changes returns the row less all that is just as a known resource has it, and the fields which it then says nothing of.
-// A file can't keep the spaces around a name or inside an attribute, so those are no change.
 func (r Row) Changes(known client.Resource) (rest Row, left []string) {
-	if r.Kind == strings.TrimSpace(known.Kind) {
+	if isSavedAs(r.Kind, known.Kind) {
 		r.Kind, left = known.Kind, append(left, "kind")
 	}
 	if geo.PointAt(r.Lat, r.Lon) == geo.PointAt(known.Lat, known.Lon) {
 		left = append(left, "position")
 	}
-	r.HasTags = r.HasTags && !slices.EqualFunc(r.Tags, known.Tags, func(a, b string) bool { return a == strings.TrimSpace(b) })
+	r.HasTags = r.HasTags && !slices.EqualFunc(r.Tags, known.Tags, isSavedAs)
 	r.HasService = r.HasService && r.InService != known.InService
 	r.Attributes = maps.Clone(r.Attributes)
-	maps.DeleteFunc(r.Attributes, func(name, value string) bool { return plainSpaces(value) == plainSpaces(known.Attributes[name]) })
+	maps.DeleteFunc(r.Attributes, func(name, value string) bool { return isSavedAs(value, known.Attributes[name]) })
 	if len(r.Attributes) == 0 {
 		r.Attributes = nil
 	}
 	return r, append(left, r.LeftOut()...)
+}
+
+// isSavedAs reports whether a cell is what a file or a spreadsheet makes of some text: with other spaces, in another
+// Unicode form, or a whole number with a mark for thousands or with decimals.
+func isSavedAs(cell, text string) bool {
+	cell, text = norm.NFC.String(plainSpaces(cell)), norm.NFC.String(plainSpaces(text))
+	if inThousands.MatchString(cell) {
+		return cell == text || keyOf(cell) == text
+	}
+	return cell == text || wholeNumber(cell) == text
 }
 
 // LeftOut returns the fields that a row says nothing of.
