@@ -133,7 +133,9 @@ func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 				fmt.Fprintf(os.Stderr, "This leaves any later tokens of %s, since a replacement may have been enrolled. If not, also run `emberline revoke name %[1]s`.\n", key.Name)
 			}
 			joined.Note = key.Name
-			revokes = append(revokes, joined)
+			if revokes = append(revokes, joined); !d.losesTokenTo(revokes) {
+				slices.Reverse(revokes) // the key may shut out the very laptop that takes these writes
+			}
 		}
 		return c.submit(ctx, d, append(revokes, c.firstToken(d, key)...)...)
 	})

@@ -192,9 +192,11 @@ func (a *Admin) rosterOf(inReach []Voter) *Roster {
 func (a *Admin) primaryElsewhere(givenUp []string) Refusal {
 	if a.leader != raft.None {
 		return Refusal(a.group.Leader() + " is the primary, so there is nothing to force")
+	} else if a.provisional() {
+		return "" // any word of a primary may be of the one that this force has made
 	}
 	for _, v := range a.decided.Voters {
-		if r, heard := a.group.loss.reportOf(v); heard && v != a.self && r.Led && !a.provisional() {
+		if r, heard := a.group.loss.reportOf(v); heard && v != a.self && r.Led {
 			return Refusal(v.Name + " follows a primary, so commits go on; mend this voter's links")
 		}
 	}

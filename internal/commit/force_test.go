@@ -287,3 +287,31 @@ func TestAForceIsNotRefusedForThePrimaryThatItHasMade(t *testing.T) {
 		t.Error("the voter that was asked has won every election")
 	}
 }
+
+// Or it may hear of that primary from a camp first.
+func TestAForceIsNotRefusedOnACampsWordOfThePrimaryThatItHasMade(t *testing.T) {
+	t.Parallel()
+	reached := 0
+	for seed := range uint64(12) {
+		c := newOffices(t, []int{1, 1, 1}, 2, 1+seed)
+		each(c.voters, (*voter).crash)
+		each(c.voters, func(v *voter) { v.record.Moved = true; v.start() })
+		c.run(2 * reconnectTime)
+		v := c.voters[0]
+		req, err := v.group.admin.Begin(Force, "")
+		must(err)
+		leads := func(v *voter) bool { return v.group.leading() }
+		if c.await("an election", func() bool { return slices.ContainsFunc(c.voters, leads) }); leads(v) {
+			continue
+		}
+		reached++
+		v.cut(true, c.voters[1:]...)
+		c.run(700 * time.Millisecond) // after which their last reports would lapse
+		if _, err := v.group.admin.Outcome(req); err != nil {
+			t.Errorf("seed %d: %v", 1+seed, err)
+		}
+	}
+	if reached == 0 {
+		t.Error("the voter that was asked has won every election")
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
-	"emberline/internal/trust"
 )
 
 const (
@@ -77,25 +76,21 @@ func (sh *shell) retire(ctx context.Context, names []bayou.Name, last bayou.CSN)
 	if err := sh.expectPrimaryAt(ctx, last); err != nil {
 		return 0, err
 	}
+	leave := sh.leaveHolds
 	if sh.cfg.isVoter() {
-		return 0, sh.leaveGroup(ctx)
+		leave = sh.leaveGroup
 	}
-	if err := sh.leaveHolds(ctx); err != nil || sh.cfg.Identity.Role != trust.Laptop {
+	if err := leave(ctx); err != nil {
 		return 0, err
 	}
-	return 0, sh.announceRetirement(ctx)
-}
-
-// announceRetirement keeps later holds from waiting for a laptop. It stays on while that goes round, and answers any call that crosses it.
-func (sh *shell) announceRetirement(ctx context.Context) error {
+	// Later holds and cold voters then don't wait for it. It stays on while that goes round, and answers any call that crosses it.
 	if err := sh.call(func(sv *replica.Service) error { sv.Retire(); return nil }); err != nil {
-		return err
+		return 0, err
 	}
-	select {
-	case <-time.After(retirementHeardAfter):
-	case <-ctx.Done():
+	if await(ctx, sh, time.After(retirementHeardAfter)) == ErrStopped {
+		return 0, ErrStopped
 	}
-	return sh.leaveHolds(ctx)
+	return 0, leave(ctx)
 }
 
 // leaveHolds fails unless the log is seen to take this replica off the keepers of every hold.

@@ -99,6 +99,16 @@ func TestALaptopsOldMachineDoesNotAnswerAForceForItsReplacement(t *testing.T) {
 	}
 }
 
+func TestAForceNamesBothOfTwoLaptopsThatItHearsOfFromTheirServer(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	laptop := wire.Member{Name: "e41@ridge", Site: "ridge", Role: wire.Laptop}
+	old, replacement := wordOf(laptop, "old"), wordOf(laptop, "new")
+	old.Linked, replacement.Linked, replacement.Ago = true, false, time.Hour
+	if g.say(g.greeted(ridgeServer), wire.Census{old, replacement}); len(g.census.Laptops()) != 2 {
+		t.Errorf("it would ask %+v", g.census.Laptops())
+	}
+}
+
 func TestATentativeRevocationTakesNobodyOffAForcesList(t *testing.T) {
 	g := newVoterAmong(t, "east", "west")
 	g.drop(g.greeted(truck(1)))
@@ -107,7 +117,7 @@ func TestATentativeRevocationTakesNobodyOffAForcesList(t *testing.T) {
 		g.submit(new(Session), Submission{ID: "dana:" + name, Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: keyOf(name)}})})
 	}
 	g.pass(censusEveryFar+time.Second, nil)
-	if servers := (host{g.voter}).campServers(); len(g.loneSites()) != 1 || len(servers) != 1 || len(g.db.revocations.Barred().Tentative()) != 2 {
+	if servers := (host{g.voter}).servers(); len(g.loneSites()) != 1 || len(servers[ridgeServer.Site]) != 1 || len(g.db.revocations.Barred().Tentative()) != 2 {
 		t.Errorf("a force would go by %v and %v", g.loneSites(), servers)
 	}
 }

@@ -7,7 +7,10 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/replica/highwater"
 	"emberline/internal/schema"
+	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
 )
 
 // awaitedAfter starts the only voter again, and returns the sites that it still waits for after a while.
@@ -94,6 +97,129 @@ func TestColdVotersWaitForTheSuccessorOfARevokedServer(t *testing.T) {
 		if got := n.awaitedAfter(m, true); !slices.Equal(got, []string{"ridge"}) {
 			t.Errorf("with a successor named %s it waits for %q", name, got)
 		}
+	}
+}
+
+// The last commit is a mere proposal at the voters that still have it, and they don't suffice.
+func TestAPowerCutThatTakesOneOfficesDiskNeedsNoForce(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter north\nb voter north\nc voter south\nserver camp ridge\nvalley camp valley\n")
+	n.run(20 * time.Second)
+	camp, voters := n.machine("server"), n.hosts[:3]
+	n.submit(voters[0], "e41:1 book T-14")
+	var disks []*storetest.Memory
+	for camp.report().CommitOf("e41:1") == 0 {
+		if !slices.ContainsFunc(voters, func(m *machine) bool { return m.db.head() > camp.db.head() }) {
+			disks = []*storetest.Memory{voters[0].historyDisk.Clone(), voters[1].historyDisk.Clone(), new(storetest.Memory)}
+		}
+		n.run(time.Millisecond)
+	}
+	for i, m := range voters {
+		n.crash(m)
+		m.historyDisk, m.cfg.Counter, m.cfg.Mark, m.cfg.Roster = *disks[i], commit.Counter{}, highwater.Mark{}, m.members.roster
+	}
+	for _, m := range voters {
+		n.start(m)
+	}
+	n.mustCommit(camp, "e41:2")
+}
+
+func TestColdVotersWaitForAnEnrolledSpareBesideTheServerInReach(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"server", "spare"} {
+		n := founded(t, "a voter a\nserver camp ridge\n")
+		n.run(20 * time.Second)
+		spare := certified(server)
+		spare.Name, spare.ID = name, keyOf("second")
+		n.hosts[0].step(Enrolled{Key: spare, Site: "ridge"})
+		if got := n.awaitedAfter(n.hosts[0], true); !slices.Equal(got, []string{"ridge"}) {
+			t.Errorf("with a spare named %s it waits for %q", name, got)
+		}
+	}
+}
+
+func TestAServersOldMachineDoesNotAnswerForItsReplacement(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	east := g.greeted(eastVoter)
+	for _, key := range []string{server.Name, "new"} {
+		g.say(east, wire.Census{wordOf(server, key)})
+		g.pass(time.Minute, func() { g.say(east, wire.Status{Hops: 3}) })
+	}
+	g.say(g.greeted(server), wire.Status{})
+	sites := host{g.voter}.Sites()
+	s := sites[slices.IndexFunc(sites, func(s commit.Site) bool { return s.Name == server.Site })]
+	if untold := slices.DeleteFunc(slices.Clone(s.Servers), func(l string) bool { return slices.Contains(s.Told, l) }); len(untold) != 1 || len(s.Servers) != 2 {
+		t.Errorf("of %q it has heard %q", s.Servers, s.Told)
+	}
+	if listed := slices.DeleteFunc(ByName(g.report().Replicas()), func(e FleetEntry) bool { return e.Name != server.Name }); len(listed) != 2 {
+		t.Errorf("the list has %+v", listed)
+	}
+}
+
+func TestAServerThatHasJustStartedIsHeardOnceItsLaptopsCanHaveFoundIt(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\n")
+	m := n.hosts[0]
+	n.run(20 * time.Second)
+	n.crash(n.machine("e41"))
+	n.crash(n.machine("server"))
+	n.awaitedAfter(m, true)
+	n.start(n.machine("server"))
+	if n.run(5 * time.Second); !slices.Equal(m.voter.group.AwaitedSites(), []string{"ridge"}) {
+		t.Errorf("it waits for %q", m.voter.group.AwaitedSites())
+	}
+	n.run(startingLasts)
+	n.mustCommit(m, "hq:1")
+}
+
+func TestAServerNamesItsLaptopsAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\n")
+	m := n.machine("server")
+	n.run(20 * time.Second)
+	n.crash(n.machine("e41"))
+	must(m.Tail.Flush())
+	n.crash(m)
+	n.start(m)
+	if n.run(5 * time.Second); !slices.ContainsFunc(m.census.Reports(), func(r wire.Report) bool { return r.Name == "e41" && !r.Linked }) {
+		t.Errorf("it reports %+v", m.census.Reports())
+	}
+}
+
+func TestColdVotersWaitForARetiredServerOnlyIfItHasRunAgain(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m := n.machine("server")
+	n.run(20 * time.Second)
+	for _, retiring := range []bool{true, false} {
+		n.crash(m)
+		m.cfg.Retiring = retiring
+		n.start(m)
+		if n.run(2 * time.Second); retiring {
+			m.step(Call(func(sv *Service) error { sv.Retire(); return nil }))
+		}
+		n.run(6 * time.Second)
+		n.crash(m)
+		if got := n.awaitedAfter(n.hosts[0], true); (got == nil) != retiring {
+			t.Errorf("after a run with retiring=%v it waits for %q", retiring, got)
+		}
+	}
+}
+
+func TestColdVotersWaitForAVoterThatWasOutOfReachAtItsRemoval(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter office\nb voter office\nc voter office\n")
+	n.run(20 * time.Second)
+	n.crash(n.machine("c"))
+	n.run(20 * time.Second)
+	a, b := n.machine("a"), n.machine("b")
+	a.step(Call(func(*Service) error { _, err := a.voter.group.Admin().Begin(commit.Remove, "c"); return err }))
+	n.run(20 * time.Second)
+	n.crash(b)
+	b.cfg.Counter = commit.Counter{}
+	n.start(b)
+	if got := n.awaitedAfter(a, true); !a.members.roster.HasRemoved(keyOf("c")) || !slices.Equal(got, []string{"office"}) {
+		t.Errorf("it waits for %q, with the roster %+v", got, a.members.roster)
 	}
 }
 

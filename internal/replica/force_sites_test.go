@@ -93,7 +93,7 @@ func TestALaptopThatClaimsAnOfficesSitePutsNoServerThere(t *testing.T) {
 	g.pass(time.Minute, func() {})
 	thief := g.greeted(wire.Member{Name: "thief", Site: g.Self.Site, Role: wire.Laptop})
 	g.say(thief, wire.Census{{Name: server.Name, Role: wire.Camp}, {Name: "invented", Role: wire.Camp}})
-	servers := host{g.voter}.campServers()
+	servers := host{g.voter}.servers()
 	if len(servers) != 1 || len(servers[server.Site]) != 1 {
 		t.Errorf("the servers are %v", servers)
 	}

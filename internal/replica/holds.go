@@ -102,7 +102,7 @@ func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
 	}
 }
 
-// Retire is for a laptop whose writes have all committed. It borrows no hold again with this key.
+// Retire is for a replica whose writes have all committed. It borrows no hold again with this key.
 func (sv *Service) Retire() { sv.holds.Retire() }
 
 // HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "".

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/replica/census"
 	"emberline/internal/schema"
 	"emberline/internal/wire"
 )
@@ -37,6 +38,8 @@ const (
 	// showLeadEvery paces the seals for a voter that follows by way of a camp, since it saves each.
 	showLeadEvery = 2 * time.Second
 	namedCampsMax = 128
+	// startingLasts is ample for the laptops that are on to find a server that has started.
+	startingLasts = 10 * time.Second
 )
 
 // tickLeads lets time pass for some links.
@@ -45,8 +48,6 @@ func (r *Replica) tickLeads(links []*Link) {
 		passed := r.awake - cmp.Or(l.lead.tickedAt, r.awake)
 		l.lead.tickedAt = r.awake
 		switch {
-		case l.Peer.Greeted() && r.isVoter() && l.ToVoter() && r.members.roster.HasRemoved(l.Key.ID):
-			r.members.succession.keepCamp(l.Peer.Site) // it runs on as a camp's server does
 		case !l.Peer.Greeted() || l.ToVoter() == r.isVoter():
 		case r.isVoter():
 			r.voter.watchLead(l, passed)
@@ -87,7 +88,7 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 		v.members.succession.keepCamp(l.Peer.Site)
 	}
 	if h := status.Head; h != nil && h.Commit > max(head, l.lead.heard) && v.members.sealers.CheckHead(*h) == nil {
-		v.hearSealed(l, h.Commit, h.Seal.Sealer)
+		v.hearSealed(l, bayou.Point{Commit: h.Commit, Digest: h.Digest}, h.Seal.Sealer)
 	}
 	switch {
 	case l.Session.Answered() && (l.Key.Role == wire.Camp || l.Peer.Lone()) && max(status.Commit, status.Ahead) <= head:
@@ -98,10 +99,10 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 }
 
 // hearSealed heeds no voter that has been removed or revoked, since its key may be a thief's.
-func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer schema.KeyID) {
+func (v *voter) hearSealed(from *Link, at bayou.Point, sealer schema.KeyID) {
 	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: schema.Credential{ID: sealer}}) {
-		from.lead.heard = max(from.lead.heard, c)
-		v.group.HearOf(c, from.site(), from.lead.agreed)
+		from.lead.heard, from.proof.committed = max(from.lead.heard, at.Commit), at
+		v.group.HearOf(at.Commit, from.site(), from.lead.agreed)
 	}
 }
 
@@ -170,9 +171,13 @@ func (h host) Sites() []commit.Site {
 	for _, name := range slices.Concat(h.members.succession.own.Camps, camps) {
 		sites[name], served[name] = commit.Site{}, true
 	}
-	for name, servers := range h.campServers() {
-		sites[name], served[name] = commit.Site{Servers: servers}, true
+	servers := h.servers()
+	for name, labels := range servers {
+		if len(labels) > 0 {
+			sites[name], served[name] = commit.Site{Servers: labels}, true
+		}
 	}
+	starting := map[string]bool{}
 	for _, l := range h.links.greeted() {
 		if l.Peer.Lone() {
 			continue
@@ -184,8 +189,9 @@ func (h host) Sites() []commit.Site {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
 			s.Based = s.Based || !l.ToVoter() && l.Session.Offered().Commit > h.db.head()
 		}
-		if speaks && !status.Full && slices.Contains(s.Servers, l.Key.Name) {
-			s.Told = append(s.Told, l.Key.Name)
+		if speaks && !status.Full && slices.Contains(s.Servers, h.label(l.Key.Name, l.Key.ID)) {
+			starting[l.Peer.Site] = starting[l.Peer.Site] || status.Starting
+			s.Told = append(s.Told, l.Key.Name, census.WithKey(l.Key.Name, l.Key.ID)) // other voters may know more or fewer of that name
 		}
 		sites[l.Peer.Site] = s
 	}
@@ -197,10 +203,12 @@ func (h host) Sites() []commit.Site {
 	}
 	h.addLaptops(sites)
 	var list []commit.Site
-	live := h.liveSites(camps)
+	live := h.liveSites(camps, servers)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		s := sites[name]
-		s.Name, s.Live = name, live[name]
+		if s.Name, s.Live = name, live[name]; starting[name] && len(s.Asked) < len(s.Laptops) {
+			s.Told = nil // its server may have yet to meet a laptop that got commits while it was down
+		}
 		list = append(list, s)
 	}
 	return list
@@ -208,25 +216,10 @@ func (h host) Sites() []commit.Site {
 
 // liveSites says of each site whether it has a server that is neither revoked nor retired. One that has never had
 // a server goes by its laptops. The given camps, which others name, may be newer than the census. The commit group knows its own offices.
-func (h host) liveSites(camps []string) map[string]bool {
-	byServers, live := map[string]bool{}, map[string]bool{}
-	unseen := slices.DeleteFunc(slices.Clone(h.members.keys), func(k auth.Key) bool {
-		return k.Role != wire.Camp || h.db.revocations.Barred().Finally(k.Credential)
-	})
-	for e := range h.census.All {
-		stays := !hasLeft(e) && !h.db.revocations.Barred().Finally(e.Credential())
-		if e.Role == wire.Camp {
-			byServers[e.Site] = byServers[e.Site] || stays
-			unseen = slices.DeleteFunc(unseen, func(k auth.Key) bool { return k.ID == e.Key || stays && k.Name == e.Name })
-		} else if e.Role == wire.Voter && stays && !h.members.roster.Has(commit.Voter{Name: e.Name, Key: e.Key}) && slices.Contains(h.members.succession.own.Camps, e.Site) {
-			byServers[e.Site] = true // a removed voter that ran on; see tickLeads
-		} else if e.Role == wire.Laptop && stays && !h.census.IsLone(e.Name) && !h.census.IsLone(e.Site) {
-			live[e.Site] = true
-		}
-	}
-	if len(unseen) > 0 { // a server has been enrolled here, and has yet to link; it may be for a camp whose others are revoked
-		camps = slices.Concat(camps, h.members.succession.own.Camps)
-		maps.DeleteFunc(byServers, func(_ string, stays bool) bool { return !stays })
+func (h host) liveSites(camps []string, servers map[string][]string) map[string]bool {
+	live := map[string]bool{}
+	for _, e := range h.census.Laptops() {
+		live[e.Site] = !h.census.IsLone(e.Site)
 	}
 	for _, name := range camps {
 		live[name] = true
@@ -236,7 +229,9 @@ func (h host) liveSites(camps []string) map[string]bool {
 			delete(live, m.Site) // a laptop can't speak for an office
 		}
 	}
-	maps.Copy(live, byServers)
+	for name, labels := range servers {
+		live[name] = len(labels) > 0
+	}
 	return live
 }
 
@@ -247,7 +242,7 @@ func (h host) addLaptops(sites map[string]commit.Site) {
 		if !l.Session.Answered() || !l.mayDeliver() || l.Peer.Lone() {
 			continue
 		}
-		asked[h.census.Label(wire.Report{Name: l.Key.Name, Key: l.Key.ID})] = true
+		asked[h.label(l.Key.Name, l.Key.ID)] = true
 		for r := range l.census.Linked {
 			label := h.census.Label(r)
 			asked[label] = asked[label] || l.Key.Role == wire.Camp && r.Commit <= max(l.Peer.Status().Commit, h.db.head())
@@ -267,25 +262,34 @@ func (h host) addLaptops(sites map[string]commit.Site) {
 // siteServersMax bounds what a thief's made-up servers add to the voters' reports.
 const siteServersMax = 8
 
-// campServers returns, by site, the camps' servers that the voter has heard of and that are not revoked. An entry without a key
-// rests on a laptop's word, and counts for no office: a thief could otherwise have a force give up one that is in reach.
-func (h host) campServers() map[string][]string {
+// servers labels, by site, the machines outside the commit group that may show commits to a whole site: the camps' servers, also those
+// that have been replaced or only enrolled, and the voters that have no seat. A site whose every one is revoked or retired has an empty list.
+// An entry without a key rests on a laptop's word, and counts for no office: a thief could otherwise have a force give up one that is in reach.
+func (h host) servers() map[string][]string {
 	sites, offices := map[string][]string{}, map[string]bool{}
 	for _, m := range h.members.dir.All() {
 		if _, seated := h.members.roster.Named(m.Name); seated {
 			offices[m.Site] = true
 		}
 	}
-	for e := range h.census.All {
-		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Finally(e.Credential()) {
-			sites[e.Site] = append(sites[e.Site], e.Name)
+	for _, e := range slices.Concat(h.census.Reports(), h.census.Unheard()) {
+		if e.Role == wire.Camp && (e.Key != schema.KeyID{} || !offices[e.Site]) || e.Role == wire.Voter && !h.members.roster.Has(commit.Voter{Name: e.Name, Key: e.Key}) {
+			labels := sites[e.Site]
+			if !hasLeft(e) && !h.db.revocations.Barred().Finally(e.Credential()) {
+				labels = append(labels, h.label(e.Name, e.Key))
+			}
+			sites[e.Site] = labels
 		}
 	}
-	for site, names := range sites {
-		names = slices.Compact(slices.Sorted(slices.Values(names)))
-		sites[site] = names[:min(len(names), siteServersMax)]
+	for site, labels := range sites {
+		slices.Sort(labels)
+		sites[site] = labels[:min(len(labels), siteServersMax)]
 	}
 	return sites
+}
+
+func (h host) label(name string, key schema.KeyID) string {
+	return h.census.Label(wire.Report{Name: name, Key: key})
 }
 
 func (h host) TakesPart(v commit.Voter) bool {

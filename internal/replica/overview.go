@@ -198,7 +198,7 @@ func (r Reporter) Replicas() (list []FleetEntry) {
 	return list
 }
 
-// ByName sorts what Replicas has returned, which needs no lock. Of several machines with one name, it keeps the one in use that was heard last.
+// ByName sorts what Replicas has returned, which needs no lock. Of several machines with one name, it keeps those in use, or else the one that was heard last.
 func ByName(list []FleetEntry) []FleetEntry {
 	slices.SortFunc(list, func(a, b FleetEntry) int {
 		switch order := cmp.Compare(a.Name, b.Name); {
@@ -209,5 +209,5 @@ func ByName(list []FleetEntry) []FleetEntry {
 		}
 		return -1
 	})
-	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name })
+	return slices.CompactFunc(list, func(a, b FleetEntry) bool { return a.Name == b.Name && (a.Gone || b.Gone) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica/flush"
 	"emberline/internal/replica/highwater"
 	"emberline/internal/replica/notes"
@@ -28,6 +29,24 @@ func halfRefilled(t *testing.T, from wire.Member) *rig {
 		g.switchOn()
 	}
 	return g
+}
+
+// The mark has none of them once the replica has run on a stand-in folder.
+func TestAStartMarksTheWaitingWritesThatItFinds(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m := n.machine("server")
+	n.run(20 * time.Second)
+	n.crash(n.machine("a"))
+	m.submit(new(Session), Submission{ID: "e41:1", Body: byAdmin(booking.Request{Op: booking.Cancel, Booking: "e40:1"})})
+	n.run(5 * time.Second)
+	want := m.db.mark.Mark().Writes()
+	n.crash(m)
+	m.cfg.Mark = highwater.Mark{}
+	n.start(m)
+	if n.run(5 * time.Second); len(want) != 1 || !slices.Equal(m.db.mark.Mark().Writes(), want) {
+		t.Errorf("the mark names %v, and named %v", m.db.mark.Mark().Writes(), want)
+	}
 }
 
 func TestEmptyFolderServesNothingShortOfWhatItWasToldOf(t *testing.T) {

@@ -144,7 +144,7 @@ type Status struct {
 	// About holds.
 	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space
 	Asked Asked  `cbor:"51,keyasint,omitempty"` // of a receiver that is Full
-	// Retired says that the sender, a laptop, has no covered write and will borrow no hold again.
+	// Retired says that the sender is being retired. A laptop says so for good: it has no covered write, and will borrow no hold again.
 	Retired bool `cbor:"52,keyasint,omitempty"`
 	// Backdate is from a server that has no primary: by how many seconds a voter is to take its word for older than it is.
 	Backdate uint8 `cbor:"53,keyasint,omitempty"`
@@ -152,6 +152,9 @@ type Status struct {
 	// To a voter that the sender is ahead of.
 	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
 	Ahead bayou.CSN   `cbor:"34,keyasint,omitempty"` // the last commit that it has called final, if it lacks the log up to there
+
+	// Starting is from a server to a voter without a primary: its laptops may have yet to find it. Release 0.4.0 doesn't send it.
+	Starting bool `cbor:"54,keyasint,omitempty"`
 }
 
 // A Load is what a voter's sites ask of it.

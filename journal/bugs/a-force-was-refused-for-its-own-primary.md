@@ -9,3 +9,5 @@
 **Fix.** A force is no longer judged anew once a voter that obeys it follows a primary under its roster.
 
 **Test.** `TestAForceIsNotRefusedForThePrimaryThatItHasMade`, which failed in 8 of its 12 seeds.
+
+**Again, on a camp's word.** A tester (a model) slowed the links between the voters, so that a camp told of the new primary first. Once the voters go by the force's own roster, no word of a primary refuses it. `TestAForceIsNotRefusedOnACampsWordOfThePrimaryThatItHasMade` shows it.

@@ -427,6 +427,18 @@ func TestANameIsRefusedWhereNobodyHasHeardOfThePredecessor(t *testing.T) {
 	office.refuses("revoke replica "+replacement.key(), "revoke", "replica", "e41@ridge")
 }
 
+func TestAStolenServerThatIsRevokedAtItsOwnLaptopLosesItsToken(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	camp := office.enrols("server", "--role", "camp", "--site", "ridge")
+	laptop := camp.enrols("h7")
+	camp.commits(bookTender("server:1"))
+	laptop.commits(bookTender("h7:1"))
+	office.switchOff()
+	camp.switchOff()
+	laptop.run("revoke", "replica", camp.key(), "--issued", "--token", office.token())
+}
+
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)

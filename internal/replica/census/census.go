@@ -40,6 +40,8 @@ type Census struct {
 	sited  map[string]*namesakes // those with an entry that is part of a site; except at a voter, all
 	trucks []*namesakes          // those with a Truck, by name
 
+	unheard wire.Census // the servers that have been enrolled here, until they have an entry
+
 	shares     map[string]int // how many of the sited entries each peer has added
 	sitedCount int            // and all together
 	news       uint64         // counts their changes in who runs what, and who is linked here
@@ -84,7 +86,7 @@ type Links struct {
 func Load(e *local.Env, ls Links, met auth.Keys, revocations *auth.Watch) (*Census, error) {
 	c := &Census{Env: e, links: ls, revocations: revocations, names: map[string]*namesakes{}, sited: map[string]*namesakes{}, shares: map[string]int{}}
 	var sited map[string]savedName
-	err := errors.Join(c.loadTrucks(), notes.Load(e.Tail, notes.Census, &sited), c.sites.load(e))
+	err := errors.Join(c.loadTrucks(), notes.Load(e.Tail, notes.Census, &sited), notes.Load(e.Tail, notes.Unheard, &c.unheard), c.sites.load(e))
 	for _, saved := range sited {
 		c.restore(saved)
 	}
@@ -160,9 +162,21 @@ func (c *Census) Take(parent *topology.Peer) {
 			c.tell(l, now)
 		}
 	}
-	if c.IsVoter() && !c.misleads && (!c.Saved() || now-c.savedAt >= censusEveryFar) {
+	// A server must be able to name its laptops after a restart, to voters whose backup is older than those.
+	if c.IsVoter() && !c.misleads && (!c.Saved() || now-c.savedAt >= censusEveryFar) || c.Self.Role == wire.Camp && c.misleads {
 		c.save()
 	}
+}
+
+// Enrolled has a voter keep a camp's server that has just been certified. A snapshot may be from before its first link.
+func (c *Census) Enrolled(k auth.Key, site string) {
+	c.unheard = append(c.Unheard(), wire.Report{Name: k.Name, Site: site, Role: k.Role, Key: k.ID, Issuer: k.Issuer})
+	notes.Save(c.Tail, notes.Unheard, c.unheard)
+}
+
+// Unheard returns those of them that have no entry yet.
+func (c *Census) Unheard() wire.Census {
+	return slices.DeleteFunc(slices.Clone(c.unheard), func(r wire.Report) bool { e := c.find(r); return e != nil && e.Key == r.Key })
 }
 
 func (c *Census) tell(l *Link, now time.Duration) {

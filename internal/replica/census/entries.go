@@ -100,6 +100,9 @@ func (c *Census) note(by string, r wire.Report, from source) *entry {
 	r.Known = 0
 	later := from == ownWord || from == farewell || heard.Sub(e.Heard) >= censusSlack || from == filesWord && heard.After(e.Heard) || e.Heard.After(c.Wall())
 	if later {
+		if e.Role != wire.Laptop && from >= votersWord {
+			e.Retired = r.Retired // a server or a voter that runs again is in use again
+		}
 		r.Key, r.Issuer, r.Retired = e.Key, e.Issuer, e.Retired
 		r.Linked = r.Linked && !c.IsVoter() // voters tell each other everything anyway
 		if e.Report, e.Heard, e.Via = r, heard, by; heard.Before(e.First) {
@@ -263,26 +266,27 @@ func (c *Census) All(yield func(wire.Report) bool) {
 	}
 }
 
-// Laptops returns by name those of All that are no trucks, and neither retired nor revoked.
-func (c *Census) Laptops() (laptops wire.Census) {
-	for r := range c.All {
-		if r.Role == wire.Laptop && !r.HasRetired() && !c.isRevoked(r) && !c.IsLone(r.Name) {
-			laptops = append(laptops, r)
-		}
-	}
-	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
-	return laptops
+// Laptops returns by name those that are no trucks, and neither retired nor revoked. One that seems replaced counts too,
+// since a voter that hears of two namesakes from their server can't tell which is the older.
+func (c *Census) Laptops() wire.Census {
+	return slices.DeleteFunc(c.Reports(), func(r wire.Report) bool {
+		return r.Role != wire.Laptop || r.HasRetired() || c.isRevoked(r) || c.IsLone(r.Name)
+	})
 }
 
 // Label tells the machine that a report is about from all others. It is the name, with the key if several have had that name.
 func (c *Census) Label(r wire.Report) string {
-	if n := c.names[r.Name]; n == nil || len(n.entries) == 1 {
+	n, e := c.names[r.Name], c.find(r)
+	if n == nil || e != nil && len(n.entries) == 1 {
 		return r.Name
-	} else if e := c.find(r); e != nil {
+	} else if e != nil {
 		r.Key = e.Key
 	}
-	return r.Name + " with key " + schema.KeyID(r.Key).String()
+	return WithKey(r.Name, r.Key)
 }
+
+// WithKey is the label of a machine that has namesakes.
+func WithKey(name string, key schema.KeyID) string { return name + " with key " + key.String() }
 
 // Of returns the replica of a name that was heard last. Its Ago is not brought up to date.
 func (c *Census) Of(name string) (r wire.Report, known bool) {

@@ -60,17 +60,17 @@ func (m *Mark) add(last bayou.Name) {
 	m.Write = last
 }
 
-// With returns a mark that also names some writes, as far as it has room.
+// With returns a mark that also names some writes. Where it has no room, a write takes the place of the last.
 func (m Mark) With(writes []bayou.Name) Mark {
 	for _, w := range writes {
 		place := &m.Write
 		if i := slices.IndexFunc(m.Earlier[:], func(n bayou.Name) bool { return n.Seq != 0 && n.Stream == w.Stream }); i >= 0 {
 			place = &m.Earlier[i]
 		} else if m.Write.Seq != 0 && m.Write.Stream != w.Stream {
-			if i = slices.Index(m.Earlier[:], bayou.Name{}); i < 0 {
-				continue
+			if i = slices.Index(m.Earlier[:], bayou.Name{}); i >= 0 {
+				place = &m.Earlier[i]
 			}
-			place = &m.Earlier[i]
+			*place = bayou.Name{}
 		}
 		*place = bayou.Name{Stream: w.Stream, Seq: max(w.Seq, place.Seq)}
 	}
@@ -92,6 +92,7 @@ type Tracker struct {
 	sought       []bayou.Name
 	lost         []bayou.Name // those for which the search was given up
 
+	saved    bayou.Vector    // the last writes that the folder had at the start
 	unsynced []unsyncedWrite // oldest first
 	heads    []bayou.Point   // the ends of the blocks that the mark has yet to pass, oldest first
 }
@@ -105,7 +106,7 @@ type unsyncedWrite struct {
 // NewTracker compares the mark with the folder's last commit, and with the last of its tentative writes in each stream. The
 // marked writes may also be among the commits, which SeekWrites finds out once they are read.
 func NewTracker(mark Mark, last bayou.CSN, saved bayou.Vector) Tracker {
-	k := Tracker{mark: mark, whole: mark, folder: mark, lacksCommits: last < mark.Commit}
+	k := Tracker{mark: mark, whole: mark, folder: mark, saved: saved, lacksCommits: last < mark.Commit}
 	if k.lacksCommits {
 		k.folder.Commit, k.folder.Digest = last, bayou.Digest{}
 	}
@@ -119,6 +120,16 @@ func NewTracker(mark Mark, last bayou.CSN, saved bayou.Vector) Tracker {
 func (k *Tracker) Loaded(applied bayou.CSN) {
 	k.moveTo(applied)
 	k.lacksCommits = k.lacksCommits || applied < k.mark.Commit
+}
+
+// Found is told the last waiting writes once the folder has been read. The mark lacks them if the replica has run on another folder since.
+func (k *Tracker) Found(tips []bayou.Name) {
+	for _, tip := range tips {
+		if tip.Seq = min(tip.Seq, k.saved[tip.Stream]); tip.Seq > 0 {
+			k.folder = k.folder.With([]bayou.Name{tip})
+		}
+	}
+	k.saved = nil
 }
 
 // Committed notes the end of a block.

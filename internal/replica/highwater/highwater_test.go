@@ -73,3 +73,16 @@ func TestOnlyTheMarkThatEndsAnOldFolderIsSyncedAtOnce(t *testing.T) {
 	expect(2, true)
 	expect(3, false)
 }
+
+func TestAFullMarkStillGainsWhatIsSavedOnAStandIn(t *testing.T) {
+	var full Mark
+	for s := range bayou.Stream(EarlierMax + 1) {
+		full.add(bayou.Name{Stream: s + 1, Seq: 1})
+	}
+	k, booked := NewTracker(full, 0, nil), bayou.Name{Stream: 1000, Seq: 1}
+	k.Added(booked, 1)
+	k.TailSynced(1, func(bayou.Name) bool { return false })
+	if k.Advance(); !slices.Contains(k.Mark().Writes(), booked) {
+		t.Errorf("the mark names %v", k.Mark().Writes())
+	}
+}

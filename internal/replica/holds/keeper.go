@@ -236,8 +236,7 @@ func (k *keeper) Describe(s *wire.Status, l *Link, queued bool) {
 	if l.Peer.Status().Full && !l.ToVoter() && !queued {
 		s.Asked = k.askFor(l)
 	}
-	if !k.isServer() {
-		s.Retired = k.hasRetired() && k.isSaved()
+	if s.Retired = k.hasRetired() && k.isSaved() && (k.Retiring || k.Self.Role == wire.Laptop); !k.isServer() {
 		return
 	}
 	if k.loan != "" && k.lendsTo(l) && l.isAmong(k.saved) {

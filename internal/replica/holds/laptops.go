@@ -134,7 +134,7 @@ func (k *keeper) hasRetired() bool {
 	return k.book.RetiredKey != nil && *k.book.RetiredKey == k.Credential.ID
 }
 
-// Retire is for a laptop whose writes have all committed. It borrows no hold again with this key, and tells its peers so.
+// Retire is for a replica whose writes have all committed. It borrows no hold again with this key, and tells its peers so.
 func (k *keeper) Retire() {
 	if !k.hasRetired() && k.Disk.Space() != flush.Full {
 		k.book.RetiredKey = new(k.Credential.ID)

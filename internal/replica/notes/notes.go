@@ -23,7 +23,8 @@ const (
 	Refill   = "refill"  // while an old or empty folder catches up
 	Carried  = "carried" // by site, the commit that the last file from there stated
 	Touch    = "touch"   // when the primary was last in reach
-	Census   = "census"  // at a voter
+	Census   = "census"  // except at a laptop
+	Unheard  = "unheard" // at a voter; see package census
 	Lone     = "lone/"   // and a name; at a voter, see package census
 	Sites    = "sites"   // at a voter; see contacts
 	Clock    = "clock"   // this and the next three are package clock's
