@@ -2,7 +2,7 @@
 The laptop is switched off. A sector goes bad at the server, and takes the book. The link returns, and then the laptop is switched on.
 
 With --control the damage is in that one place. The book then commits first, and the plan takes its first alternative.
-Otherwise the server's second copy is gone too. The plan then gets its result without the book, and takes the other."""
+Otherwise the server's second copy is gone too. The plan must still wait for the book, which the laptop has, and not take the other."""
 import glob
 import os
 import time
@@ -36,10 +36,9 @@ with Fleet() as f:
     camp.start()
     need(until(lambda: camp.status()["alarm"], 20), "the damage was not noticed")
     f.heal()
-    need(until(lambda: plan["id"] in committed(hq), 70), "the plan has no result")
-    need((named in committed(hq)) == CONTROL, "the book is lost with one copy, or kept with none")
+    until(lambda: plan["id"] in committed(hq), 70)
+    need(named in committed(hq) or not CONTROL, "the book is lost with one copy")
     laptop.start()
     need(until(lambda: committed(hq) >= set(ids), 90), "not all writes have committed")
     in_order = hq.result(named)["commit"] < hq.result(plan["id"])["commit"]
-    taken = "crew.by=admin:61" if CONTROL else "crew.by=admin:62"
-    verdict((in_order != CONTROL or not final(hq.result(taken), "booked")) and f"the plan has {hq.result(plan['id'])}")
+    verdict((not in_order or not final(hq.result("crew.by=admin:61"), "booked")) and f"the plan has {hq.result(plan['id'])}")
