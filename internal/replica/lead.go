@@ -28,6 +28,7 @@ type lead struct {
 	// At the voter:
 	agreed  bayou.CSN     // its last commit as the link opened; a peer with another log up to there hangs up
 	heard   bayou.CSN     // the last commit whose seal has been found good
+	sealed  bayou.Point   // the same, until the group's log has been held to it
 	camps   []string      // that the peer has named; the voter's own list may be from a backup
 	owedFor time.Duration // for which it has claimed more than the voter, which was fetching and got nothing
 }
@@ -101,7 +102,7 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 // hearSealed heeds no voter that has been removed or revoked, since its key may be a thief's.
 func (v *voter) hearSealed(from *Link, at bayou.Point, sealer schema.KeyID) {
 	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: schema.Credential{ID: sealer}}) {
-		from.lead.heard, from.proof.committed = max(from.lead.heard, at.Commit), at
+		from.lead.heard, from.lead.sealed = max(from.lead.heard, at.Commit), at
 		v.group.HearOf(at.Commit, from.site(), from.lead.agreed)
 	}
 }

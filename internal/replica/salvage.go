@@ -11,10 +11,10 @@ import (
 // Voters that go on without a primary first fetch the camps' commits. A camp that has started from a base no longer
 // has those up to it, but a voter's log may have them as proposals. Any part of the base proves which they are: a voter
 // has signed its digest after it had committed them. A bare claim would not do, since a thief can work out the digest
-// of a proposal that was overruled. A voter's mark is as good a proof as a base, and so is the seal of a peer's last commit.
-// Cold voters use these proofs too, since they would otherwise wait for good if too few of them still hold such a proposal.
+// of a proposal that was overruled. A voter's mark is as good a proof as a base.
+// Cold voters fetch nothing, and would wait for good if too few of them still held such a proposal. They go by the peers' seals too.
 
-// A proof is what a peer's base or seal has shown a voter.
+// A proof is what a peer's base has shown a voter.
 type proof struct {
 	base      wire.BaseID // of the last part that was checked, whether or not it was genuine
 	committed bayou.Point // until the group's log has been held to it
@@ -32,18 +32,22 @@ func (r *Replica) receiveProof(from *Link, p wire.Part) {
 		return
 	}
 	if from.proof = (proof{base: p.BaseID}); r.members.sealers.CheckPart(p) == nil && !auth.Disowned(p.Sealer, r.db.log.Tables(), r.members.roster) {
-		r.voter.hearSealed(from, bayou.Point{Commit: p.Commit, Digest: p.Digest}, p.Sealer)
+		from.proof.committed = bayou.Point{Commit: p.Commit, Digest: p.Digest}
+		r.voter.hearSealed(from, from.proof.committed, p.Sealer)
 	}
 }
 
 // takeProvenProposals takes them just as if a voter had sent them as commits.
 func (r *Replica) takeProvenProposals() {
-	if !r.voter.voting() || !r.voter.salvaging() && len(r.voter.group.AwaitedSites()) == 0 {
+	cold := r.voter.voting() && len(r.voter.group.AwaitedSites()) > 0
+	if !cold && (!r.voter.voting() || !r.voter.salvaging()) {
 		return
 	}
 	ends := r.voter.group.Marks()
 	for _, l := range r.links.open {
-		ends, l.proof.committed = append(ends, l.proof.committed), bayou.Point{}
+		if ends, l.proof.committed = append(ends, l.proof.committed), (bayou.Point{}); cold {
+			ends, l.lead.sealed = append(ends, l.lead.sealed), bayou.Point{}
+		}
 	}
 	for _, end := range ends {
 		if end.Commit <= r.db.head() {
