@@ -116,7 +116,7 @@ func TestAPowerCutThatTakesOneOfficesDiskNeedsNoForce(t *testing.T) {
 	}
 	for i, m := range voters {
 		n.crash(m)
-		m.historyDisk, m.cfg.Counter, m.cfg.Mark, m.cfg.Roster = *disks[i], commit.Counter{}, highwater.Mark{}, m.members.roster
+		m.historyDisk, m.cfg.Counter, m.cfg.Mark, m.cfg.Roster = *disks[i].Clone(), commit.Counter{}, highwater.Mark{}, m.members.roster
 	}
 	for _, m := range voters {
 		n.start(m)
