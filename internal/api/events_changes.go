@@ -29,6 +29,7 @@ type listWatch struct {
 func watchOf(c *call) (w listWatch) {
 	if w.changes, w.owned = c.query.flag(changesParam), c.query.flag(ownedParam); w.changes || w.owned {
 		w.filter = c.changesFilter()
+		w.filter.SumsBlame = true
 	}
 	if w.owned && w.filter.Owner == "" {
 		w.filter.Owner = c.caller.Name

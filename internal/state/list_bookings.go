@@ -170,6 +170,8 @@ type Filter struct {
 	Joined bool
 	// These are only for a list of changes too. It leaves out those that a dispatcher has told, and goes by the priority of incidents first.
 	Untold, ByPriority bool
+	// SumsBlame has the sum of a short list of changes include who is now in the way of each.
+	SumsBlame bool
 
 	// These are only for a list of bookings.
 	Resources []string // if there are any, only their slots count

@@ -66,6 +66,9 @@ type finding struct {
 	refill    *refill
 }
 
+// blamedMax bounds the changes that a sum spells out. In a return there may be 100,000, and each look would take ten times as long.
+const blamedMax = 1000
+
 // Changes implements Reader.
 func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit int) (list ChangeList) {
 	short := paging.New(after, limit, func(c finding) string { return v.names.ids.ID(c.key) + " " + v.names.owners.Name(c.owner) })
@@ -75,6 +78,7 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		}
 		list.Sum += (content ^ content>>32) * (2*uint64(c.key) + 1)
 	}
+	var blamed []finding
 	add := func(c finding, kind schema.ChangeKind, span schema.Window) {
 		if told := v.telling(c); told != nil {
 			if note(c, mix(xxhash.Sum64String(told.By), uint64(told.At))); f.Untold {
@@ -92,6 +96,9 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		}
 		if list.Counts[kind]++; limit > 0 {
 			short.Add(rank, c)
+		}
+		if f.SumsBlame && len(blamed) <= blamedMax {
+			blamed = append(blamed, c)
 		}
 	}
 
@@ -138,6 +145,9 @@ func (v *view) Changes(f Filter, now schema.Minute, after paging.Cursor, limit i
 		}
 	})
 
+	for i := 0; i < len(blamed) && len(blamed) <= blamedMax; i++ {
+		note(blamed[i], xxhash.Sum64String(v.spell(blamed[i]).By))
+	}
 	if limit > 0 {
 		var findings []finding
 		findings, list.Next = short.Page()

@@ -8,4 +8,6 @@
 
 **Fix.** The sum has the telling and the priority, `Activity` has the tellings, and the route takes `untold`.
 
-**Tests.** `TestAStreamOfChangesTellsOfATellingAndOfAPriority`, linked and in the dark.
+A random test of the sum then found one more field, 132 times in 24 histories: `by`, where that is whoever has the lost slot now. Nothing stores it, so a stream now spells out its changes for the sum. It does so only for lists of up to 1,000, since that is about ten times the work of a look. A stream for one owner is not woken by others' bookings, and finds such a difference at its look every 10 s.
+
+**Tests.** `TestAStreamOfChangesTellsOfATellingAndOfAPriority`, linked and in the dark, and `TestTheSumOfAListOfChangesDiffersWheneverTheListDoes`.
