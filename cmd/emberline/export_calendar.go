@@ -64,7 +64,8 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 			others[i].Status, others[i].Slots = client.Cancelled, nil // as far as this selection goes
 		}
 	}
-	export, keep := earlier.Revise(slices.DeleteFunc(listed, unknown), slices.DeleteFunc(others, unknown), c.divider(d), time.Now())
+	during, _ := c.window() // the bookings have been read by it
+	export, keep := earlier.Revise(slices.DeleteFunc(listed, unknown), slices.DeleteFunc(others, unknown), c.divider(d), during, time.Now())
 	if data, err = json.Marshal(keep); err == nil {
 		err = disk.WriteFile(path, data)
 	}

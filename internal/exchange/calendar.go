@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	ics "github.com/arran4/golang-ical"
 
 	"emberline/client"
+	"emberline/internal/phrase"
 )
 
 // eventLife is how long after its end an event is still followed, once exports no longer select it.
@@ -28,6 +30,11 @@ type Event struct {
 	content
 	Revised int64 `json:"revised"`          // Unix time, like Start and End
 	Strayed bool  `json:"strayed,omitzero"` // it has changed since an export last selected it
+
+	// WasFrom and WasUntil span the times from which it has moved. The calendars of several windows share one record,
+	// so an export that selects the new time doesn't settle the move for a calendar that has only an old one.
+	WasFrom  int64 `json:"was_from,omitzero"`
+	WasUntil int64 `json:"was_until,omitzero"`
 }
 
 type content struct {
@@ -64,8 +71,9 @@ func (c Calendar) Unlisted(listed []client.Booking) (ids []string) {
 }
 
 // Revise returns the events to export now, and the calendar to keep for the next time. All of listed is exported, and
-// what has changed of others. A booking that is neither active nor diverted has gone. Of one that is in neither list nothing is known, or said.
-func (c Calendar) Revise(listed, others []client.Booking, divide Divider, now time.Time) (export, keep Calendar) {
+// what has changed of others or has left the window.
+// A booking that is neither active nor diverted has gone. Of one that is in neither list nothing is known, or said.
+func (c Calendar) Revise(listed, others []client.Booking, divide Divider, during phrase.Window, now time.Time) (export, keep Calendar) {
 	earlier, known := map[string]Event{}, map[string]bool{}
 	for _, e := range c {
 		earlier[e.uid()] = e
@@ -78,7 +86,11 @@ func (c Calendar) Revise(listed, others []client.Booking, divide Divider, now ti
 			e.Revised = max(now.Unix(), old.Revised+1, sequenceEpoch.Unix())
 		}
 		e.Strayed = !wanted && (changed || old.Strayed)
-		if wanted || e.Strayed || e.Status == ics.ObjectStatusCancelled { // these are repeated, in case an export is never imported
+		if e.WasFrom, e.WasUntil = old.WasFrom, old.WasUntil; had && (old.Start != e.Start || old.End != e.End) {
+			e.WasFrom, e.WasUntil = min(cmp.Or(old.WasFrom, old.Start), old.Start), max(old.WasUntil, old.End)
+		}
+		left := e.WasFrom < during.End.Unix() && during.Start.Unix() < e.WasUntil
+		if wanted || e.Strayed || left || e.Status == ics.ObjectStatusCancelled { // these are repeated, in case an export is never imported
 			export = append(export, e)
 		}
 		if wanted || had && now.Sub(time.Unix(e.End, 0)) < eventLife {

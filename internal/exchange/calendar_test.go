@@ -12,6 +12,7 @@ import (
 	ics "github.com/arran4/golang-ical"
 
 	"emberline/client"
+	"emberline/internal/phrase"
 )
 
 var august = time.Date(2027, 8, 3, 14, 0, 0, 0, time.UTC)
@@ -69,7 +70,7 @@ func TestMergedExportsShowWhatStands(t *testing.T) {
 		{name: "back after all", listed: bookings{holding("a:1", "T-1")}, others: bookings{holding("a:2", "T-4")}, want: "T-1 T-4"},
 	} {
 		var export Calendar
-		if export, kept = kept.Revise(step.listed, step.others, Whole, august); !step.skipped {
+		if export, kept = kept.Revise(step.listed, step.others, Whole, phrase.Window{}, august); !step.skipped {
 			d.merge(t, export)
 		}
 		if got := strings.Join(slices.Sorted(maps.Values(d.titles)), " "); got != step.want {
@@ -78,10 +79,10 @@ func TestMergedExportsShowWhatStands(t *testing.T) {
 	}
 
 	same := bookings{holding("a:1", "T-1")}
-	if export, _ := kept.Revise(same, nil, Whole, august.Add(time.Hour)); export[0] != kept[0] {
+	if export, _ := kept.Revise(same, nil, Whole, phrase.Window{}, august.Add(time.Hour)); export[0] != kept[0] {
 		t.Errorf("%+v is revised to %+v", kept[0], export[0])
 	}
-	if _, kept = kept.Revise(same, nil, Whole, august.AddDate(0, 2, 0)); len(kept) != 1 {
+	if _, kept = kept.Revise(same, nil, Whole, phrase.Window{}, august.AddDate(0, 2, 0)); len(kept) != 1 {
 		t.Errorf("long after their end, it still keeps %+v", kept)
 	}
 }
@@ -89,7 +90,7 @@ func TestMergedExportsShowWhatStands(t *testing.T) {
 func TestACalendarsLinesAreShortAndKeepTheirText(t *testing.T) {
 	b := holding("a:1", `T-1; a\b, c`)
 	b.Note = strings.Repeat("Camión 消防 ", 30) + "\nend"
-	export, _ := Calendar{}.Revise([]client.Booking{b}, nil, Whole, august)
+	export, _ := Calendar{}.Revise([]client.Booking{b}, nil, Whole, phrase.Window{}, august)
 	var text strings.Builder
 	if err := export.Write(&text); err != nil {
 		t.Fatal(err)

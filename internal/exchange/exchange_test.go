@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"emberline/client"
+	"emberline/internal/phrase"
 )
 
 const (
@@ -103,7 +104,7 @@ func TestExportsDisarmText(t *testing.T) {
 	if err := WriteCSV(&sheet, bookings, Whole); err != nil || !strings.Contains(sheet.String(), ",'=1+1,") {
 		t.Errorf("%v\n%s", err, &sheet)
 	}
-	events, _ := Calendar{}.Revise(bookings, nil, Whole, start)
+	events, _ := Calendar{}.Revise(bookings, nil, Whole, phrase.Window{}, start)
 	if err := events.Write(&calendar); err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/phrase"
 )
 
 func TestATableWithTwoReadingsIsRefused(t *testing.T) {
@@ -42,10 +43,10 @@ func TestAnEventThatHasLeftTheSelectionIsRepeated(t *testing.T) {
 	at := func(start time.Time) []client.Booking {
 		return []client.Booking{{ID: "a:1", Status: client.Active, Slots: []client.Slot{{Resource: "T-14", Start: start, End: start.Add(time.Hour)}}}}
 	}
-	_, kept := Calendar{}.Revise(at(twoPM), nil, Whole, twoPM)
+	_, kept := Calendar{}.Revise(at(twoPM), nil, Whole, phrase.Window{}, twoPM)
 	later := twoPM.AddDate(0, 0, 7)
-	_, kept = kept.Revise(nil, at(later), Whole, twoPM)
-	if export, _ := kept.Revise(nil, at(later), Whole, twoPM); len(export) != 1 || export[0].Start != later.Unix() {
+	_, kept = kept.Revise(nil, at(later), Whole, phrase.Window{}, twoPM)
+	if export, _ := kept.Revise(nil, at(later), Whole, phrase.Window{}, twoPM); len(export) != 1 || export[0].Start != later.Unix() {
 		t.Errorf("the second export has %+v", export)
 	}
 }
