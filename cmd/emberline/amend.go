@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/alecthomas/kong"
+
 	"emberline/client"
 	"emberline/internal/phrase"
 )
@@ -27,11 +29,11 @@ type amendCmd struct {
 	notedFlags
 }
 
-func (c *amendCmd) Run(ctx context.Context, h home) error {
+func (c *amendCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 	return c.at(h, func(d *desk) (err error) {
 		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion, Rewrite: c.Rewrite, Override: c.Override}
 		switch {
-		case len(c.Words) > 0 || len(c.Else) > 0:
+		case len(c.Words) > 0 || wasTyped(line, "else"):
 			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text, c.Rewrite) })
 			if err == nil && !c.Rewrite {
 				amend.Needs, err = d.restating(amend.Needs, d.overAtLevel3(ctx, c.ID, c.Booking))

@@ -12,6 +12,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
@@ -43,9 +44,8 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 	if c.Repeat != nil && c.ID != "" {
 		c.ID = countFrom(c.ID)() // under which the profile keeps the first attempt
 	}
-	for name, label := range map[string]*string{"crew": &c.Crew, "incident": &c.Incident} {
-		typed := func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name && !p.Resolved }
-		if c.InsteadOf != "" && !slices.ContainsFunc(line.Path, typed) { // a setting of the machine must not relabel a booking
+	for name, label := range map[string]*string{"crew": &c.Crew, "incident": &c.Incident, "note": &c.Note} {
+		if c.InsteadOf != "" && !wasTyped(line, name) { // a setting of the machine must not relabel a booking
 			*label = ""
 		}
 	}
@@ -87,7 +87,12 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 	})
 }
 
-// checkPlace refuses a search that has nowhere to measure from, which would be stored and refused.
+// wasTyped reports whether a flag is on the command line, and not just among the settings.
+func wasTyped(line *kong.Context, flag string) bool {
+	return slices.ContainsFunc(line.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag && !p.Resolved })
+}
+
+// checkPlace refuses a search that has nowhere to measure from, which would be stored and refused. A replica that can't say must still take the write.
 func checkPlace(ctx context.Context, d *desk, needs []client.Need, incident string) error {
 	i := slices.IndexFunc(needs, func(n client.Need) bool { return n.Resource == "" && n.Else[0].Near == nil })
 	if i < 0 {
@@ -95,8 +100,9 @@ func checkPlace(ctx context.Context, d *desk, needs []client.Need, incident stri
 	}
 	advice := "add --near LAT,LON, --near RESOURCE or the --incident of a registered one"
 	if incident != "" {
-		if known, err := d.incident(ctx, incident); err != nil || known.Name != "" {
-			return err
+		all, err := d.current.Incidents(ctx, client.Timeout(0))
+		if err != nil || slices.ContainsFunc(all, func(i client.Incident) bool { return fold.Same(i.Name, incident) }) {
+			return nil
 		}
 		advice = fmt.Sprintf("%q is not among those that `emberline incident` lists, so check its name, or add --near LAT,LON or --near RESOURCE", incident)
 	}

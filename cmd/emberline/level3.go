@@ -57,10 +57,14 @@ func (d *desk) restating(typed []client.Need, over []client.Slot) (needs []clien
 // overAtLevel3 returns the slots that an edit of a booking must restate. A repeat of the command gets the same.
 func (d *desk) overAtLevel3(ctx context.Context, write, id string) []client.Slot {
 	if d.profile.Find(write) == nil && d.replacesPast(ctx) {
-		// A book that was lost has worked nothing, and an edit that has overtaken its book must still be sent.
-		if slots, stands, _ := d.lastSlots(ctx, id); stands {
-			d.reading.Worked = d.over(slots)
+		// A book that was lost has worked nothing. A replica that can't say must still take the edit, and a guess loses fewer hours than none.
+		b, err := d.Booking(ctx, id, client.Timeout(0))
+		if err != nil && !absent(err) {
+			if b.Slots = d.lastTold(id); b.Slots == nil && errors.Is(err, client.ErrBehind) {
+				b, _ = d.AllowStale(warnStale).Booking(ctx, id, client.Timeout(0))
+			}
 		}
+		d.reading.Worked = d.over(b.Slots)
 	}
 	return d.reading.Worked
 }

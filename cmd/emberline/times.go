@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,35 +111,33 @@ func (d *desk) timeWithin(text string, window func() (phrase.Window, error)) (ti
 }
 
 // held returns the span of a booking, which is to give a day to some text. A repeat of the command gets the same.
-func (d *desk) held(ctx context.Context, booking, text string) (phrase.Window, error) {
+// No stale answer will do, since nothing in the write would show that the booking had moved to another day.
+func (d *desk) held(ctx context.Context, id, text string) (phrase.Window, error) {
 	if d.reading.HeldFrom.IsZero() {
-		slots, _, err := d.lastSlots(ctx, booking)
-		if err != nil {
-			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name it, as in \"today %s\": %w", booking, text, err)
+		b, err := d.current.Booking(ctx, id)
+		if len(b.Slots) == 0 && (err == nil || absent(err)) { // it has been lost, and an edit may yet make it
+			b.Slots = d.lastTold(id)
 		}
-		span := phrase.Current(slots, d.reading.Now)
+		if len(b.Slots) == 0 {
+			if errors.Is(err, client.ErrBehind) { // whose usual advice is --stale
+				err = exitError{exitUnavailable, errors.New("this replica is behind")}
+			}
+			err = cmp.Or(err, invalidIf(errors.New("it holds nothing")))
+			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name the day, as in \"today %s\": %w", id, text, err)
+		}
+		span := phrase.Current(b.Slots, d.reading.Now)
 		d.reading.HeldFrom, d.reading.HeldUntil = span.Start, span.End
 	}
 	return phrase.Window{Start: d.reading.HeldFrom, End: d.reading.HeldUntil}, nil
 }
 
-// lastSlots returns what a booking holds. If it has been lost, or the replica is behind, it returns what the user was last told that it holds.
-// Those slots stand unless the replica has said that they are gone.
-func (d *desk) lastSlots(ctx context.Context, id string) (slots []client.Slot, stands bool, err error) {
-	b, err := d.Booking(ctx, id, client.Timeout(0))
-	stands = len(b.Slots) > 0 || err != nil && !absent(err)
-	if own := d.profile.Find(id); len(b.Slots) == 0 && own != nil {
-		if b.Slots = own.Told.Slots; own.Holds != nil {
-			b.Slots = own.Holds.Slots
-		}
+// lastTold returns what a booking that was made from this home was last seen to hold.
+func (d *desk) lastTold(id string) []client.Slot {
+	own := d.profile.Find(id)
+	if own == nil {
+		return nil
+	} else if own.Holds != nil {
+		return own.Holds.Slots
 	}
-	if len(b.Slots) == 0 && errors.Is(err, client.ErrBehind) {
-		b, err = d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
-	}
-	if len(b.Slots) > 0 {
-		return b.Slots, stands, nil
-	} else if err == nil {
-		err = invalidIf(errors.New("it holds nothing"))
-	}
-	return nil, false, err
+	return own.Told.Slots
 }

@@ -106,3 +106,25 @@ func TestAFlatBatteryCostsNoClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadingIsNeverOlderThanBothClocksSay(t *testing.T) {
+	then := time.Date(2027, 8, 3, 10, 0, 0, 0, time.UTC)
+	r := Reading{Now: then, Uptime: time.Hour.Milliseconds()}
+	for _, c := range []struct {
+		what               string
+		wall, uptime, want time.Duration
+	}{
+		{"the clocks agree", 2 * time.Hour, 3 * time.Hour, 2*time.Hour - time.Second},
+		{"the wall clock was put forward", 5 * time.Hour, 3 * time.Hour, 2*time.Hour - time.Second},
+		{"it was put back", -time.Hour, 3 * time.Hour, 0},
+		{"the machine has just rebooted", 2 * time.Hour, time.Minute, 0},
+		{"the file is at a machine that has long been on", time.Minute, 900 * time.Hour, 59 * time.Second},
+	} {
+		if got := r.Age(then.Add(c.wall), c.uptime); got != c.want {
+			t.Errorf("%s: got %v, want %v", c.what, got, c.want)
+		}
+	}
+	if got := (&Reading{Now: then}).Age(then.Add(time.Hour), 3*time.Hour); got != 0 {
+		t.Errorf("a reading of an earlier release is %v old", got)
+	}
+}

@@ -181,16 +181,6 @@ func TestARepeatIsTheFirstCommandOrIsRefused(t *testing.T) {
 
 	u.save("shifts.csv", "resource,start,end\nT-22,2042-08-03 06:00,2042-08-03 18:00\n")
 	u.fails("import shifts.csv --all-or-none"+lossy, "(Importing again is harmless)")
-
-	var dated atomic.Bool
-	u.fails("release b --id e"+lossy, "(--id e)")
-	u.expect("release b --id e"+l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		dated.CompareAndSwap(false, r.URL.Query().Has("waited"))
-		replica.ServeHTTP(w, r)
-	}), 0)
-	if dated.Load() {
-		t.Error("the repeat of a release is dated back by this machine's clock alone")
-	}
 }
 
 func TestARepeatWithACountBooksAndListsEveryUnit(t *testing.T) {
