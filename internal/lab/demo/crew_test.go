@@ -118,18 +118,20 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	crew.press("OK")
 
 	crew.book("H-20", "Engine 41")
+	crew.press("Book another as well")
 	crew.sees("#answers", "That did not work")
 	crew.press("OK")
 	crew.tick(".tags [value=type2]")
 	crew.send()
 	crew.press("Yes, in its place")
+	crew.press("Book another as well")
 	crew.sees("#answers", `You got H-30 \(1 km from H-20, but NOT type2\)`)
 	crew.press("OK")
 
 	// Rebooking passes over the nearer unit of a lesser type, and says so when nothing else will do.
 	r.write(engine, office, booking("Engine 41", "", "H-20", hour(30), hour(32)), booking("Engine 41", "", "H-10", hour(40), hour(42)))
 	for unit, start := range map[string]time.Time{"H-20": hour(30), "H-10": hour(40)} {
-		r.write(dispatcher, office, client.Write{OutOfService: &client.Downtime{Resource: unit, Start: start, End: start.Add(time.Hour)}})
+		r.write(dispatcher, office, client.Write{OutOfService: &client.Downtime{Resource: unit, Start: start, End: start.Add(2 * time.Hour)}})
 	}
 	crew.sees("#change-list li", "H-20 is out of service[^]*Rebook with H-10")
 	crew.sees("#change-list li", "H-10 is out of service[^]*Nothing as capable is free")

@@ -72,13 +72,14 @@ func TestLostAnswersBookOnce(t *testing.T) {
 		crew.book(unit, "Engine 41")
 		for stored := false; !stored; stored = <-lost {
 		}
-		crew.sees("#waiting li", "Not saved yet[^]*"+unit)
+		crew.sees("#waiting li, #mine li", unit)
 		if i%2 == 1 {
 			r.ok(r.lab.Kill(engineLaptop))
 			r.ok(r.lab.Start(t.Context(), engineLaptop))
 			crew.page.MustReload()
 		}
 		losing.Store(false)
+		crew.allSent()
 		crew.seesNo("#waiting li", "")
 		crew.sees("#mine .card.final", unit)
 		select {

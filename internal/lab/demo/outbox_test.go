@@ -160,6 +160,37 @@ func TestSettingTheDevicesClockErasesNoHours(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsSlowOnlyWhileAnEditIsMadeErasesNoHours(t *testing.T) {
+	r, now := newRig(t, oneOffice), time.Now().UTC().Truncate(time.Minute)
+	r.write(engine, office, booking("Engine 41", "", "T-14", now.Add(-8*time.Hour), now.Add(6*time.Hour)))
+	crew := r.openPrepared(r.newFront(engine, office).link, `if (location.host) {
+		const [wall, steady, read] = [Date.now, performance.now.bind(performance), fetch];
+		Date.now = () => wall() + (window.wallAhead ?? 0);
+		performance.now = () => steady() + (window.steadyAhead ?? 0);
+		const reachable = () => (window.away ? Promise.reject(new Error()) : Promise.resolve());
+		fetch = (...given) => reachable().then(() => read(...given)).then((answer) => reachable().then(() => answer));
+	}`)
+	crew.press("Release")
+	// Out of reach, three hours pass, and the device's clock is set back by two. It is right again before the next contact.
+	crew.page.MustEval(`() => { Object.assign(window, { away: true, steadyAhead: 3 * 3600_000, wallAhead: 3600_000 }); }`)
+	crew.press("Yes, release it")
+	crew.sees("#done", "^Not saved yet")
+	crew.page.MustEval(`() => {
+		// The replica's answers, too, are from three hours later.
+		const read = fetch;
+		fetch = (...given) => read(...given).then((answer) => {
+			const headers = new Headers(answer.headers);
+			headers.set('Date', new Date(Date.parse(headers.get('Date')) + 3 * 3600_000).toUTCString());
+			return new Response(answer.body, { status: answer.status, headers });
+		});
+		Object.assign(window, { away: false, wallAhead: 3 * 3600_000 });
+	}`)
+	crew.awaitEmptyOutbox()
+	if end := r.bookingsOf(engine)[0].Slots[0].End; end.Before(now.Add(-time.Minute)) || end.After(time.Now()) {
+		t.Errorf("a release that was sent at once at %v has ended the booking at %v", now, end)
+	}
+}
+
 func TestTokensOfOverlappingRequestsPassNginx(t *testing.T) {
 	r := newRig(t, oneCamp)
 	address, _ := r.behindNginx(map[string]string{"/": engineLaptop})

@@ -219,7 +219,7 @@ func TestAReliefIsNotLostWithTheUnitThatItReplaces(t *testing.T) {
 	f.meddle(nil)
 	crew.sees("#mine .card.tentative", "T-22")
 	crew.press("Change") // which restates the old unit
-	crew.pickWindow("#needs > :first-child", now.Add(4*time.Hour), now.Add(11*time.Hour))
+	crew.pickWindow("#needs > :last-child", now.Add(4*time.Hour), now.Add(11*time.Hour))
 	crew.send()
 	crew.sees("#done", "^Saved")
 	r.ok(r.lab.Heal(cutCamp))

@@ -285,6 +285,9 @@ func TestEveryFormSavesWhatWasEnteredOnce(t *testing.T) {
 		b.sees(".bar", "Engine 1")
 		form.fill()
 		asked, release := r.holdBack(f, "/v1/writes")
+		unlisted := maps.Clone(*f.meddling.Load())
+		unlisted["/v1/bookings"] = broken // or the list would show that the write has arrived
+		f.meddle(unlisted)
 		b.sees("button", "^"+form.button+"$").MustEval(`function () { this.click(); this.click(); }`)
 		select {
 		case <-asked:
@@ -292,7 +295,7 @@ func TestEveryFormSavesWhatWasEnteredOnce(t *testing.T) {
 			b.fail("%q sends nothing", form.button)
 		}
 		b.page.MustEval(`() => { ` + leaveForm + ` }`)
-		f.meddle(meddling{"/v1/writes": losingAnswers})
+		f.meddle(meddling{"/v1/writes": losingAnswers, "/v1/bookings": broken})
 		b.page.MustReload()
 		release()
 		b.sees("#done", "^Not saved yet")

@@ -166,9 +166,13 @@ func byPage(s *longDay, h *hand, next running) {
 	} else {
 		h.tab.page.MustEval(`async (b) => (await import('/page/form.js')).amend(b)`, was)
 		h.tab.sees("#booking-title", "Change this booking")
-		h.tab.enter("#needs [name=resource]", next.unit)
+		running := fmt.Sprintf("#needs > :nth-child(%d)", h.tab.page.MustEval(`() => {
+			const ends = [...document.querySelectorAll('#needs [name=end]')].map((end) => end.valueAsNumber);
+			return ends.indexOf(Math.max(...ends)) + 1;
+		}`).Int())
+		h.tab.enter(running+" [name=resource]", next.unit)
 		h.tab.enter("#booking [name=incident]", next.incident)
-		h.tab.pickWindow("#needs", next.start, next.end)
+		h.tab.pickWindow(running, next.start, next.end)
 		h.tab.press("Save the change")
 	}
 	s.await("the page has sent its edit", func() bool {

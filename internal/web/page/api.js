@@ -44,8 +44,10 @@ function noteBehind(missing, stale) {
 // Every answer of a replica has both of these. A proxy may drop one.
 const isOwnAnswer = ({ headers }) => headers.has('Emberline-Release') || headers.has('Emberline-Session');
 
-// lastContact compares the device's clock with that of the last answer; see waited.js.
+// lastContact compares the device's clock with that of the last answer; see waited.js. ownContact is this page's own, with its steady clock.
 export const lastContact = () => cache.get('contact');
+/** @type {{ at: number, skew: number, steady: number } | undefined} */
+export let ownContact;
 
 // reach returns a replica's answer, with `pieces` to read its text. It gives up only on silence, however long an answer takes.
 // A browser doesn't show how far it has sent a request, so a long one gets more time.
@@ -63,7 +65,10 @@ async function reach(url, { silence = SILENCE_MS, signal, ...options }) {
     abort.abort();
     throw new Problem(0, status < 500 ? { detail: `${status} came from something other than Emberline, such as a proxy or a network’s sign-in page` } : {});
   }
-  if (Date.parse(headers.get('Date'))) cache.set('contact', { at: Date.now(), skew: Date.parse(headers.get('Date')) - Date.now() });
+  if (Date.parse(headers.get('Date'))) {
+    ownContact = { at: Date.now(), skew: Date.parse(headers.get('Date')) - Date.now(), steady: performance.now() };
+    cache.set('contact', ownContact);
+  }
   async function* pieces() {
     const reader = body.pipeThrough(new TextDecoderStream()).getReader();
     for (let piece; !(piece = await within(silence, reader.read())).done;) yield piece.value;

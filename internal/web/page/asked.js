@@ -1,10 +1,12 @@
 // @ts-check
 // What this browser last asked for, booking by booking. A replica keeps only the slots that a booking got, and not its
 // fallbacks, and it knows nothing of a write that has yet to be sent.
-/** @import { Booking, Claim, Need, Result, TimelineRow } from 'api' */
-import { timeline } from './api.js';
+/** @import { Booking, Need, Result } from 'api' */
+import { getAll } from './api.js';
 import { isAnswering } from './banner.js';
-import { entries, isUnsent } from './outbox.js';
+import { sameTime, spanOf } from './difference.js';
+import { kindOf } from './fleet.js';
+import { entries, isUnsaved } from './outbox.js';
 import { cache, user } from './user.js';
 import { fold, overlap } from './words.js';
 
@@ -45,7 +47,7 @@ export function noteNeeds(...writes) {
 }
 
 /** @returns {Write[]} */
-const unsent = (outbox = entries()) => outbox.filter(isUnsent).flatMap((entry) => stepsOf(entry.write));
+const unsent = (outbox = entries()) => outbox.filter(isUnsaved).flatMap((entry) => stepsOf(entry.write));
 
 /**
  * unsentNeeds returns what the last unsent book or amend of a booking asks for. Reading a long outbox is slow, so one may be given.
@@ -57,7 +59,7 @@ export const unsentNeeds = (booking, outbox) => unsent(outbox).filter((write) =>
  * unshownEdits returns the edits of a booking that the replica can't show yet, in order.
  * @type {(booking: string, outbox?: ReturnType<typeof entries>) => Write[]}
  */
-export const unshownEdits = (booking, outbox = entries()) => outbox.filter((entry) => isUnsent(entry) || entry.result?.outcome === 'pending')
+export const unshownEdits = (booking, outbox = entries()) => outbox.filter((entry) => isUnsaved(entry) || entry.result?.outcome === 'pending')
   .flatMap((entry) => stepsOf(entry.write)).filter((write) => !write.book && bookingOf(write) === booking);
 
 /**
@@ -103,34 +105,38 @@ export function fallbacksOf(booking, slots) {
 }
 
 /**
- * held returns the slots that are booked on some needs' units, by the replica or else by what it last said.
- * @type {(needs: Slot[]) => Promise<(Slot & Partial<Claim>)[]>}
+ * bookingsOf returns those of a crew and of an owner in some needs' time, by the replica or else by what it last said.
+ * @type {(needs: Need[], crew: string, owner?: string) => Promise<Booking[]>}
  */
-async function held(needs) {
-  /** @type {Booking[]} */
-  const lastRead = cache.get('bookings', { bookings: [] }).bookings;
-  const fromCache = () => lastRead.flatMap(({ id, crew, owner, slots }) => slots.map((slot) => ({ ...slot, id, crew, owner })));
-  if (!isAnswering()) return fromCache();
-  /** @type {(resource: string, end: 'start' | 'end') => string[]} */
-  const ends = (resource, end) => needs.filter((need) => need.resource === resource).map((need) => need[end]).sort((a, b) => Date.parse(a) - Date.parse(b));
-  const read = [...new Set(needs.map((need) => need.resource))].map(async (resource) =>
-    (await timeline([resource], { from: ends(resource, 'start')[0], to: ends(resource, 'end').at(-1), timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
-  return Promise.all(read).then((lists) => lists.flat(), fromCache);
+async function bookingsOf(needs, crew, owner) {
+  const lastRead = () => cache.get('bookings', { bookings: [] }).bookings;
+  if (!isAnswering()) return lastRead();
+  const lists = [crew && { crew }, owner && { owner }].filter(Boolean).map((filter) => getAll('/v1/bookings', 'bookings', { ...filter, ...spanOf(needs), timeout: '1ms' }));
+  return Promise.all(lists).then((read) => [...new Map(read.flat().map((booking) => [booking.id, booking])).values()], lastRead);
 }
 
 /**
- * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.
+ * repeats reports whether a need asks again for what a crew has: that very unit, or one that the same search or the same need's fallback may have found.
+ * @type {(need: Need, other: Need & { id?: string, choice?: number }) => boolean}
+ */
+function repeats(need, other) {
+  if (need.resource && need.resource === other.resource) return overlap(need, other);
+  if (!sameTime(need, other) || kindOf(need) !== kindOf(other)) return false;
+  return !need.resource || (Boolean(other.choice) && (lastAsked(other.id ?? '')?.some(({ resource }) => resource === need.resource) ?? true));
+}
+
+/**
+ * ownClashes returns what a crew already has, or has asked for, that a new booking repeats.
  * A dispatcher books for many crews, so its own name does not count.
- * @type {(needs: Need[], crew: string, owner: string | undefined, outbox: ReturnType<typeof entries>) => Promise<Slot[]>}
+ * @type {(needs: Need[], crew: string, owner: string | undefined, outbox: ReturnType<typeof entries>) => Promise<Need[]>}
  */
 export async function ownClashes(needs, crew, owner, outbox) {
   const name = user.dispatches ? owner : user.name;
-  const named = /** @type {Slot[]} */ (needs.filter((need) => need.resource));
   const writes = unsent(outbox);
   const edited = new Set(writes.filter((write) => !write.amend || write.amend.needs).map(bookingOf));
   const asked = [...edited].filter((id) => !writes.some((write) => (write.cancel ?? write.release)?.booking === id)).flatMap((id) =>
     (unsentNeeds(id ?? '', outbox) ?? []).map((need) => ({ ...need, owner: user.dispatches ? undefined : user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
-  const others = [...(await held(named)).filter(({ id }) => !edited.has(id)), ...asked];
-  const own = others.filter((other) => (fold(crew) && fold(other.crew) === fold(crew)) || (name && other.owner === name));
-  return /** @type {Slot[]} */ (own.filter((other) => named.some((need) => need.resource === other.resource && overlap(need, other))));
+  const held = (await bookingsOf(needs, crew, name)).filter(({ id }) => !edited.has(id)).flatMap((booking) => booking.slots.map((slot) => ({ ...booking, ...slot })));
+  const own = [...held, ...asked].filter((other) => (crew && fold(other.crew) === fold(crew)) || (name && other.owner === name));
+  return own.filter((other) => needs.some((need) => repeats(need, other)));
 }

@@ -1,10 +1,12 @@
 // The board: units against time. Only the rows on show are ever fetched.
 import { getAll, timeline } from './api.js';
 import { LOOKS, lookOf } from './badge.js';
+import { brokenParts } from './calendars.js';
 import { $, busy, button, excuse, fill, h, latest, say } from './dom.js';
 import { fleet, matching, offset, placeNamed } from './fleet.js';
 import { editHold, standingOf } from './holds.js';
 import { hasPart, meet } from './names.js';
+import { outageHours } from './story.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
 import { settings, user } from './user.js';
 import { readWarnings, warningList } from './warnings.js';
@@ -105,23 +107,27 @@ function draw(answer) {
   const lane = (name, ...marks) => h('div', { class: 'lane' }, name, h('div', { class: 'track' }, marks));
   const tick = (time) => h('span', { style: { left: `${percent(time)}%` } }, days === 1 ? clock(time) : day(time));
   const hours = (claim) => (day(claim.start) === day(Date.parse(claim.end) - 1) ? `${clock(claim.start)}–${clock(claim.end)}` : span(claim));
-  const bar = (unit, claim, broken) => {
+  const bar = (row, claim) => {
+    const { resource: unit, service_windows: outages = [] } = row;
+    const broken = !isOver(claim) && (!unit.in_service || outages.some((window) => !isOver(window) && overlap(window, claim)));
+    const slot = { ...claim, resource: unit.id };
+    const part = broken ? outageHours(slot, brokenParts(slot, row)) : '';
     const look = lookOf(claim);
     const sign = broken ? '!' : LOOKS[look].sign;
     const other = !fits(claim, labels);
-    const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}${broken ? ', out of service' : ''}`;
-    return button([h('b', { 'data-short': sign + initials(crewOf(claim)) }, `${sign} ${crewOf(claim)}`), ' ', h('span', {}, dotted(broken && 'Out of service', hours(claim), claim.incident))],
+    const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}${broken ? `, out of service${part}` : ''}`;
+    return button([h('b', { 'data-short': sign + initials(crewOf(claim)) }, `${sign} ${crewOf(claim)}`), ' ', h('span', {}, dotted(broken && `Out of service${part && ' in part'}`, hours(claim), claim.incident))],
       busy(() => showBooking(unit, claim, view)),
       { class: `bar ${broken ? 'broken' : look} ${other ? 'other' : ''}`, style: placed(claim), title: words, 'data-key': `${unit.id} ${claim.start}` });
   };
   const outage = (unit, window) => button(`Out of service${window.note ? `: ${window.note}` : ''}`, () => showServiceWindow(unit, window),
-    { class: 'strip outage', style: placed(window), 'data-key': `${unit.id} ${window.id}` });
+    { class: 'strip outage', style: placed(window), title: dotted(`Out of service for ${span(window)}`, window.note), 'data-key': `${unit.id} ${window.id}` });
   const held = (hold) => h('span', { class: 'strip hold', style: placed(hold) }, `Hold for ${hold.site}${standingOf(hold) === 'In force' ? '' : `, ${standingOf(hold).toLowerCase()}`}`);
-  const unitLane = ({ resource: unit, bookings, service_windows: outages = [], holds: ids = [], more }) => [
+  const unitLane = ({ resource: unit, bookings, service_windows: outages = [], holds: ids = [], more }, i) => [
     lane(button([h('b', {}, unit.id), h('span', {}, dotted(km[unit.id] !== undefined && distance(km[unit.id]), unit.kind))],
-      () => showUnit(unit, shiftOn(from)), { 'data-key': unit.id }),
+      () => showUnit(unit, shiftOn(from), from > Date.now() ? new Date(from).toISOString() : undefined), { 'data-key': unit.id }),
     !unit.in_service && h('span', { class: 'problem' }, 'Out of service'),
-    bookings.map((claim) => bar(unit, claim, !isOver(claim) && (!unit.in_service || outages.some((window) => !isOver(window) && overlap(window, claim))))),
+    bookings.map((claim) => bar(rows[i], claim)),
     more && h('span', { class: 'cut-short' }, 'More: show fewer days')),
     [...inLanes(outages).map((some) => some.map((window) => outage(unit, window))), ...inLanes(holds.filter((hold) => ids.includes(hold.id))).map((some) => some.map(held))]
       .map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),
@@ -134,7 +140,7 @@ function draw(answer) {
   $('#paging').hidden = false;
   $('#earlier').disabled = answer.first === 0;
   $('#later').disabled = answer.first + ROWS >= total;
-  $('#hold-shown').onclick = () => editHold({ resources: rows.map((row) => row.resource.id) });
+  $('#hold-shown').onclick = () => editHold({ resources: rows.map((row) => row.resource.id), start: from > Date.now() ? new Date(from).toISOString() : undefined });
 }
 
 // A failure here must not cost the board. The views Limits and Incidents say why they have none.

@@ -5,6 +5,7 @@ import { fleet, offset } from './fleet.js';
 import { distance, fold, list } from './words.js';
 
 const CANDIDATES = 500; // in one request
+const WHERE_BYTES_MAX = 512;
 
 const typeOf = (tag) => Number(fold(tag).match(/^type([1-9])$/)?.[1]);
 
@@ -17,20 +18,23 @@ export const lacks = (unit, wanted) => wanted.filter((wish) => !unit.tags?.some(
 export const knownTags = () => [...new Set([...fleet.values()].flatMap((unit) => unit.tags ?? []))];
 
 // demanding returns the fields with which a search finds only units that lack nothing.
-// A condition sees tags as they are spelt, so it names each spelling.
+// A condition sees tags as they are spelt, so it names each spelling. If that is too long, the types are taken literally, as in the replica's offers.
 export function demanding(wanted) {
   const spellings = (wish) => new Set([...Array.from({ length: typeOf(wish) }, (_, i) => `type${i + 1}`), ...knownTags().filter((tag) => satisfies(tag, wish))]);
   const anyOf = (wish) => `(${[...spellings(wish)].map((good) => `${JSON.stringify(good)} in tags`).join(' || ')})`;
-  return {
-    tags: wanted.filter((tag) => !(typeOf(tag) > 1)),
-    where: wanted.filter((tag) => typeOf(tag) > 1).map(anyOf).join(' && ') || undefined,
-  };
+  const where = wanted.filter((tag) => typeOf(tag) > 1).map(anyOf).join(' && ');
+  return where && new TextEncoder().encode(where).length <= WHERE_BYTES_MAX ? { tags: wanted.filter((tag) => !(typeOf(tag) > 1)), where } : { tags: wanted };
 }
+
+const isTypeTest = (part) => /^\("[^"]+" in tags( \|\| "[^"]+" in tags)*\)$/.test(part);
+
+// bracketed makes a condition fit to stand before &&. A comment at its end would swallow the rest of the line.
+const bracketed = (where) => (where.split(' && ').every(isTypeTest) ? where : `(${where}${where.includes('//') ? '\n' : ''})`);
 
 // wishesOf is the inverse of demanding. Of any other condition it knows nothing.
 /** @type {(search: { tags?: string[] | null, where?: string | null }) => string[]} */
 export function wishesOf({ tags = [], where = '' }) {
-  const types = where.split(' && ').filter((part) => /^\("[^"]+" in tags( \|\| "[^"]+" in tags)*\)$/.test(part))
+  const types = where.split(' && ').filter(isTypeTest)
     .map((part) => Math.max(...[...part.matchAll(/"([^"]+)" in/g)].map(([, tag]) => typeOf(tag))));
   return [...tags, ...types.filter(Boolean).map((type) => `type${type}`)];
 }
@@ -50,7 +54,7 @@ export const shunnedBy = (search) => ({ units: JSON.parse(search?.where?.match(S
 export const shunning = (fallbacks, units) => fallbacks.filter(({ resource }) => !units.includes(resource)).map((fallback) => {
   const { units: before, where } = shunnedBy(fallback);
   const isOther = `!(id in ${JSON.stringify([...new Set([...before, ...units])])})`;
-  return fallback.kind && units.length ? { ...fallback, where: where ? `${where} && ${isOther}` : isOther } : fallback;
+  return fallback.kind && units.length ? { ...fallback, where: where ? `${bracketed(where)} && ${isOther}` : isOther } : fallback;
 });
 
 // freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.

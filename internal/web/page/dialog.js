@@ -13,19 +13,23 @@ export function show(title, content) {
   return dialog;
 }
 
-// ask resolves to whether the user agreed. The focus starts at the answer that does nothing.
-export const ask = (title, content, yes, no = 'Go back') => new Promise((resolve) => {
+// pick resolves to one of some answers, or to false if the user goes back. The focus starts there, since that does nothing.
+export const pick = (title, content, answers, back = 'Go back') => new Promise((resolve) => {
   dispatchEvent(new Event('asking'));
-  const agree = () => {
+  const answerButton = (answer, i) => button(answer, () => {
     dialog.close();
-    resolve(true); // the event `close` may wait while the tab is hidden, and the write must not
-  };
+    resolve(answer); // the event `close` may wait while the tab is hidden, and the write must not
+  }, { class: i === 0 && 'primary' });
   const dialog = show(title, (close) => [
     h('div', {}, content),
-    h('div', { class: 'row' }, button(yes, agree, { class: 'primary' }), button(no, close, { autofocus: true })),
+    h('div', { class: 'row' }, answers.map(answerButton), button(back, close, { autofocus: true })),
   ]);
   dialog.addEventListener('close', () => resolve(false));
 });
+
+// ask resolves to whether the user agreed.
+/** @type {(title: string, content: unknown, yes: string, no?: string) => Promise<boolean>} */
+export const ask = async (title, content, yes, no) => Boolean(await pick(title, content, [yes], no));
 
 // askWhy is ask with room for a reason. It resolves to the note of a write, or to false.
 export async function askWhy(title, content, yes, no) {

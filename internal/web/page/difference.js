@@ -1,13 +1,11 @@
 // @ts-check
 // Which slots of a booking a change concerns. A booking may have a slot for each of many shifts, and most of them stay.
-/** @import { Outage } from 'api' */
-import { getAll } from './api.js';
-import { isOver, overlap, thisMinute } from './words.js';
+import { inTimeOrder, isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string, choice?: number }} Slot */
-/** @typedef {{ booking: string, kind?: string, told_by?: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string }} Change */
+/** @typedef {{ booking: string, owner?: string, kind?: string, told_by?: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string }} Change */
 
-/** @type {(a: Slot, b: Slot) => boolean} */
+/** @type {(a: { start: string, end: string }, b: { start: string, end: string }) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
 
 /** @type {(a: Slot, b: Slot) => boolean} */
@@ -26,14 +24,14 @@ export const atOneTime = (slots) => slots.every((slot) => sameTime(slot, slots[0
 const cutFrom = (slot, others) => minus(slot, others.filter((other) => !beyond([other], [slot]).length));
 
 /**
- * concerned returns the slots that have gone or broken down, or else those that have come, soonest first.
+ * concerned returns the slots that have gone and the hours that are out of service, or else the slots that have come, soonest first.
  * It leaves out what is over, unless that is all.
- * @param {Change} change
+ * @type {(change: Change) => Slot[]}
  */
 export function concerned({ was, now, broken = [] }) {
-  const choices = [[...without(was, now).flatMap((slot) => cutFrom(slot, now)), ...broken], without(now, was), now];
+  const choices = [[...was.filter((slot) => beyond([slot], now).length).flatMap((slot) => cutFrom(slot, now)), ...broken], without(now, was), now];
   const slots = [...choices.slice(0, 2).map((some) => some.filter((slot) => !isOver(slot))), ...choices].find((some) => some.length) ?? [];
-  return slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
+  return inTimeOrder(slots);
 }
 
 /**
@@ -58,7 +56,7 @@ export const toCome = (slots) => slots.flatMap((slot) => minus(slot, [{ start: n
  * joined makes one of any slots that follow each other on one unit.
  * @type {(slots: Slot[]) => Slot[]}
  */
-export const joined = (slots) => slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start)).reduce((/** @type {Slot[]} */ all, { resource, start, end }) => {
+export const joined = (slots) => /** @type {Slot[]} */ (inTimeOrder(slots)).reduce((/** @type {Slot[]} */ all, { resource, start, end }) => {
   const before = all.find((slot) => slot.resource === resource && Date.parse(slot.end) === Date.parse(start));
   if (before) before.end = end;
   return before ? all : [...all, { resource, start, end }];
@@ -78,24 +76,28 @@ export function lostTime({ was, now, cause = '', request }) {
   return come.length && !fellBack ? [] : gone.flatMap((slot) => minus(slot, come));
 }
 
-/** @type {(window?: { from: string, to?: string }) => Promise<Outage[]>} */
-export const readOutages = (window = { from: thisMinute() }) => getAll('/v1/outages', 'outages', window);
+/**
+ * uncovered returns the time still to come of some windows that some others don't make up for. Each of those counts only once.
+ * @type {(wanted: Slot[], others: Slot[]) => Slot[]}
+ */
+export function uncovered(wanted, others) {
+  let spare = others;
+  return toCome(wanted).flatMap((slot) => {
+    let left = [slot];
+    spare = spare.flatMap((other) => {
+      const unused = minus(other, left);
+      left = left.flatMap((part) => minus(part, [other]));
+      return unused;
+    });
+    return left;
+  });
+}
 
-/** @type {(outages: Outage[], booking: string, slot: Slot) => boolean} */
-export const isHit = (outages, booking, slot) => outages.some((each) => each.id === booking && each.resource === slot.resource && overlap(each, slot));
+/** @type {(slots: { start: string, end: string }[]) => { from: string, to: string }} */
+export const spanOf = (slots) => ({ from: inTimeOrder(slots)[0].start, to: slots.reduce((a, b) => (Date.parse(a.end) < Date.parse(b.end) ? b : a)).end });
 
 /**
  * asNews undoes what a call by radio does to a gain. The call counts as an answer, so the replica lists its slots under `was` too.
  * @type {(change: Change) => Change}
  */
 export const asNews = (change) => (change.kind === 'gained' && change.told_by && !without(change.was, change.now).length && !without(change.now, change.was).length ? { ...change, was: [] } : change);
-
-/**
- * withBroken adds to each change the slots that are out of service. A unit whose hours have all been worked does not count.
- * @type {(changes: Change[]) => Change[]}
- */
-export const withBroken = (changes) => changes.map((change) => {
-  const broken = change.now.filter((_, i) => change.slots_out_of_service?.includes(i));
-  return { ...asNews(change), broken, out_of_service: broken.length > 0 };
-});
-

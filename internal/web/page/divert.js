@@ -1,7 +1,7 @@
 // Diverting: who would lose what, shown before anything is done.
 import { find, get, getAll, timeline } from './api.js';
 import { badge } from './badge.js';
-import { status } from './banner.js';
+import { ifChecked, status } from './banner.js';
 import { ask } from './dialog.js';
 import { toCome } from './difference.js';
 import { h } from './dom.js';
@@ -11,6 +11,9 @@ import { user } from './user.js';
 import { crewOf, dotted, isOver, list, overlap, slotWords } from './words.js';
 
 const LOSERS_MAX = 16;
+
+// versionsOf returns the `if_versions` of a write that counts on some bookings being as they were shown.
+export const versionsOf = (bookings) => ifChecked(bookings.length ? Object.fromEntries(bookings.map(({ id, version }) => [id, version])) : undefined);
 
 // A divert takes only time that is still to come.
 async function bookingsInTheWay(needs) {
@@ -38,18 +41,26 @@ const holdLoser = (hold) => h('li', { class: 'card alarm' },
   h('p', {}, h('strong', {}, `The hold “${hold.id}” for ${hold.site}`), ' yields this slot.'),
   hold.in_force && h('p', {}, `${hold.site} may have booked it while cut off, and may not hear of this. Tell them by radio.`));
 
-// agreeOnLosers returns the ids to divert, or null if the dispatcher thinks again. Nothing that it
-// has not shown can be displaced.
-export async function agreeOnLosers(needs) {
-  if (needs.some((need) => !need.resource)) throw new Error('To divert, name the unit.');
+async function losersOf(needs) {
   const [ids, holds] = await Promise.all([bookingsInTheWay(needs), holdsInTheWay(needs)]);
   if (ids.length + holds.length > LOSERS_MAX) throw new Error(`More than ${LOSERS_MAX} bookings and holds are in the way. Divert a shorter time.`);
   const bookings = (await Promise.all(ids.map((id) => find('bookings', id)))).filter((booking) => booking?.status === 'active');
-  const losers = [...bookings, ...holds].map((loser) => loser.id);
-  if (!losers.length) return [];
+  return { bookings, holds };
+}
+
+// agreeOnLosers returns the fields with which a book diverts, or null if the dispatcher thinks again. Nothing that it
+// has not shown can be displaced. If a booking changes during the question, it asks again; after that, the rules refuse the book.
+export async function agreeOnLosers(needs, again = false) {
+  if (needs.some((need) => !need.resource)) throw new Error('To divert, name the unit.');
+  const { bookings, holds } = await losersOf(needs);
+  if (!bookings.length && !holds.length) return { divert: undefined, if_versions: undefined };
   const apart = unreached(await get('/v1/status'));
-  const content = [h('ul', { class: 'cards' }, bookings.map(bookingLoser), holds.map(holdLoser)),
+  const content = [again && h('p', { class: 'problem' }, 'That has changed since you were asked, and nothing has been diverted.'),
+    h('ul', { class: 'cards' }, bookings.map(bookingLoser), holds.map(holdLoser)),
     apart && h('p', { class: 'problem' }, `${apart}. A crew that is cut off will not hear of this, so tell it by radio.`),
     bookings.length > 0 && h('p', {}, 'Each crew is listed under “Not seen” until it has acknowledged this.')];
-  return await ask('Who loses by this', content, 'Divert') ? losers : null;
+  if (!await ask('Who loses by this', content, 'Divert')) return null;
+  const now = await Promise.all(bookings.map(({ id }) => find('bookings', id, { timeout: '1ms' }))).catch(() => bookings);
+  if (bookings.some(({ version }, i) => now[i]?.version !== version)) return agreeOnLosers(needs, true);
+  return { divert: [...bookings, ...holds].map(({ id }) => id), if_versions: versionsOf(bookings) };
 }

@@ -92,9 +92,12 @@ export function laterFocus() {
 // say sets an element's text, and leaves it alone if that is the same.
 export const say = (element, text) => fill(element, text, text);
 
-// report shows an error from something that the user did, until they dismiss it.
-export function report(error) {
+let troubled; // the button whose error is on show
+
+// report shows an error from something that the user did, until they dismiss it or press that button again.
+export function report(error, pressed) {
   const trouble = $('#trouble');
+  troubled = pressed;
   trouble.replaceChildren(h('div', { class: 'card' }, h('p', {}, error.message), button('OK', () => trouble.replaceChildren())));
   trouble.scrollIntoView({ block: 'nearest' });
 }
@@ -161,6 +164,8 @@ export const excuse = (element) => ({ message }) => fill(element, message, h('p'
 export const busy = (task) => async ({ currentTarget: pressed }) => {
   if (pressed.ariaDisabled) return;
   pressed.ariaDisabled = 'true';
-  await task().catch(report);
+  const name = pressed.dataset.key ?? pressed.id; // the button itself may be drawn anew
+  if (name === troubled) $('#trouble').replaceChildren();
+  await task().catch((error) => report(error, name));
   pressed.ariaDisabled = null;
 };

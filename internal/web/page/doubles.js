@@ -1,20 +1,43 @@
 // @ts-check
 // Requests that have two units. The rules let both bookings stand, since either crew may be counting on its own, so a person picks the spare.
 /** @import { Booking, Double } from 'api' */
+/** @import { Change } from './difference.js' */
+import { getAll } from './api.js';
 import { badge } from './badge.js';
+import { spanOf, toCome } from './difference.js';
 import { busy, button, h } from './dom.js';
 import { historyButton } from './history.js';
 import { end, endLabel } from './mine.js';
 import { user } from './user.js';
-import { count, crewOf, dotted, isOver, slotsWords } from './words.js';
+import { count, crewOf, dotted, fold, isOver, overlap, slotsWords } from './words.js';
 
 /** @type {(booking: Booking) => string} */
 export const heldWords = (booking) => slotsWords(booking.slots.filter((slot) => !isOver(slot)));
 
-/** @param {Booking} booking */
-const bookingLines = (booking) => [
+/** @type {(request: string) => string} */
+const numberOf = (request) => fold(request).replace(/ \(double \d+\)$/, '');
+
+/**
+ * withKept adds to each of the user's bookings that has been ended what the user `keeps` for that time under the same number.
+ * @type {(changes: (Change & { asked?: Change['was'] })[]) => Promise<Change[]>}
+ */
+export async function withKept(changes) {
+  /** @type {(change: (typeof changes)[number]) => Change['was']} */
+  const endedOf = ({ kind, cause, request, asked, was }) => (request && (kind === 'cancelled' || kind === 'amended' || cause === 'cancelled') ? toCome(asked ?? was) : []);
+  const ended = changes.flatMap(endedOf);
+  /** @type {Booking[]} */
+  const own = ended.length ? await getAll('/v1/bookings', 'bookings', { mine: true, ...spanOf(ended) }).catch(() => []) : []; // a loss must be told even so
+  return changes.map((change) => {
+    const [slots, number] = [endedOf(change), numberOf(change.request ?? '')];
+    const others = slots.length ? own.filter(({ id, request = id }) => id !== change.booking && numberOf(request) === number) : [];
+    return { ...change, keeps: others.flatMap((booking) => booking.slots).filter((slot) => slots.some((other) => overlap(slot, other))) };
+  });
+}
+
+/** @type {(booking: Booking, i: number, all: Booking[]) => unknown} */
+const bookingLines = (booking, _, all) => [
   h('p', { class: 'row' }, badge(booking), h('strong', {}, heldWords(booking)), h('span', { class: 'quiet' }, dotted(booking.incident, `booked by ${booking.by}`))),
-  h('div', { class: 'row' }, button(endLabel(booking), busy(() => end(booking, booking.version)), { 'data-key': `${booking.id} spare` }), user.dispatches && historyButton(booking.id)),
+  h('div', { class: 'row' }, button(endLabel(booking), busy(() => end(booking, booking.version, all.filter((other) => other !== booking))), { 'data-key': `${booking.id} spare` }), user.dispatches && historyButton(booking.id)),
 ];
 
 /** @param {Double} double */

@@ -6,7 +6,7 @@ const KEPT_MAX = 50;
 // noteFinal takes an amend that has been booked for good, and its result.
 export function noteFinal({ id, amend }, { slots }) {
   const { booking, if_version: from, needs, crew, incident, note, for: owner } = amend;
-  const changes = { version: id, crew, incident, note, owner, ...(needs && { slots, slots_out_of_service: [] }) };
+  const changes = { version: id, crew, incident, note, owner, ...(needs && { slots, slots_out_of_service: [], broken: [] }) };
   cache.set('edited', [...cache.get('edited', []), { booking, from, changes }].slice(-KEPT_MAX));
 }
 

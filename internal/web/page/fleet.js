@@ -51,7 +51,7 @@ export function offerKinds(within) {
 }
 
 export function matching(text, kind) {
-  const [part, sought] = [fold(text), fold(kind)];
+  const [part, sought] = [fold(text.trim()), fold(kind)];
   return [...folded].filter(([, r]) => (!sought || r.kind === sought) && r.id.includes(part)).map(([unit]) => unit);
 }
 
@@ -74,6 +74,9 @@ export function asAsked(name, { places = [], incident = '' }) {
   const { lat, lon } = places.find(({ resource }) => fold(resource) === fold(name)) ?? incidentNamed(incident) ?? unit ?? {};
   return unit && { ...unit, lat, lon };
 }
+
+// kindOf returns the folded kind of what a need or a slot asks for first.
+export const kindOf = (need) => fold(need.resource ? fleet.get(need.resource)?.kind : need.else?.[0]?.kind);
 
 // namesIn splits a list that was typed with lines, commas or spaces between its names. A known name may have those too.
 export function namesIn(text, known) {
@@ -102,7 +105,7 @@ export function unitNamed(text) {
 export function placeNamed(text) {
   const degrees = text.match(/^\s*(-?\d+\.?\d*)[\s,]+(-?\d+\.?\d*)\s*$/);
   const place = degrees ? { lat: Number(degrees[1]), lon: Number(degrees[2]) } : lookUp(text) ?? incidentNamed(text);
-  if (!place) throw new Error('Give the place as the name of a unit or a registered incident, or as latitude and longitude: 44.06, -121.31');
+  if (!place || Math.abs(place.lat) > 90 || Math.abs(place.lon) > 180) throw new Error('Give the place as the name of a unit or a registered incident, or as latitude and longitude: 44.06, -121.31');
   return { lat: place.lat, lon: place.lon };
 }
 

@@ -37,7 +37,7 @@ function partLines({ write, result, shown }, id, lost, losers) {
   return [
     h('p', {}, asked(write)),
     (write?.book ?? write?.amend)?.override && h('p', { class: 'problem' }, `It overrides the duty limits: “${(write?.book ?? write?.amend)?.override}”`),
-    h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? gain : 'It went through.'),
+    h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result.cause === 'held' && result.reason ? { reason: result.reason } : result) ?? ''}` : got ? gain : 'It went through.'),
     result.id === id && losers && h('p', {}, `It was taken from ${losers}.`),
     result.outcome === 'booked' && result.cause && h('p', {}, `That was not its first choice. ${why({ reason: result.reason ?? result.cause })}`),
     told && told !== got && h('p', {}, `The first answer was ${told}.`),
@@ -45,14 +45,38 @@ function partLines({ write, result, shown }, id, lost, losers) {
 }
 
 /**
- * partsOf returns an entry itself, or the steps of its plan that are about a booking. Of a swap or a replacement it returns both.
+ * partsOf returns an entry itself, or the steps of its plan that are about a booking. Of a swap it returns both.
+ * It takes only the first alternative that is about the booking, and the one that has taken effect.
  * @type {(entry: Entry, id: string) => Part[]}
  */
-const partsOf = (entry, id) => entry.write?.plan?.flatMap((alternative) => alternative.do).map((step, i) => ({
-  write: /** @type {LoggedWrite} */ (step),
-  shown: entry.shown?.steps?.[i],
-  result: entry.result.steps?.find((result) => result.id === step.id) ?? { reason: 'its plan went another way', ...entry.result, outcome: /** @type {const} */ ('rejected') },
-})).filter((part, _, all) => all.length === 2 || isAbout(part, id)) ?? [entry];
+function partsOf(entry, id) {
+  const plan = entry.write?.plan;
+  if (!plan) return [entry];
+  const all = plan.flatMap((alternative, n) => alternative.do.map((step) => ({ step, n }))).map(({ step, n }, i) => ({
+    n,
+    write: /** @type {LoggedWrite} */ (step),
+    shown: entry.shown?.steps?.[i],
+    result: entry.result.steps?.find((result) => result.id === step.id) ?? { reason: 'its plan went another way', ...entry.result, outcome: /** @type {const} */ ('rejected') },
+  }));
+  const about = all.filter((part) => isAbout(part, id));
+  const told = [about[0]?.n, entry.result.alternative];
+  return all.filter((part) => told.includes(part.n) && (plan[part.n].do.length === 2 || about.includes(part)));
+}
+
+const HELD_BY = /is held by ([^\s,]+)/;
+
+/**
+ * withRivals puts the crew in place of the id, wherever a reason says which booking has a unit.
+ * @type {(entries: Entry[]) => Promise<Entry[]>}
+ */
+async function withRivals(entries) {
+  await Promise.all(entries.flatMap(({ result }) => [result, ...result.steps ?? []]).map(async (result) => {
+    const [, id] = result.reason?.match(HELD_BY) ?? [];
+    const rival = id && await find('bookings', id, {});
+    if (id) result.reason = result.reason?.replace(HELD_BY, () => `is booked by ${crewOf(rival ?? {})}`);
+  }));
+  return entries;
+}
 
 /**
  * lostBy names the time that the last of some entries has taken from a booking.
@@ -73,7 +97,7 @@ const card = (entry, id, lost) => h('li', { class: 'card' },
 
 /** @param {{ id: string }} booking */
 export async function showHistory({ id }) {
-  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then((entries) => h('ol', { class: 'cards' }, entries.map((entry, i) => card(entry, id, lostBy(entries.slice(0, i + 1), id)))), (error) => {
+  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then(withRivals).then((entries) => h('ol', { class: 'cards' }, entries.map((entry, i) => card(entry, id, lostBy(entries.slice(0, i + 1), id)))), (error) => {
     if (!EXCUSES[error.status]) throw error;
     return h('p', {}, EXCUSES[error.status]);
   });

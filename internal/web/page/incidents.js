@@ -2,6 +2,7 @@
 // The register of incidents: where each is, and how it ranks. Below it are the units that can't get from one to the next in time.
 /** @import { Incident, Warnings } from 'api' */
 import { badge } from './badge.js';
+import { ifChecked } from './banner.js';
 import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest, table } from './dom.js';
 import { incidentNamed, loadIncidents, placeNamed } from './fleet.js';
@@ -20,7 +21,11 @@ function edit(old) {
   ], 'Save', async (/** @type {Record<string, HTMLInputElement>} */ fields) => {
     const name = old?.name ?? fields.incident.value.trim();
     if (!old && incidentNamed(name)) throw new Error(`${name} is registered already. Choose “Change” in its row.`);
-    const result = await attempt({ put_incident: { name, ...placeNamed(fields.place.value), priority: Number(fields.priority.value) } }, { about: `registering ${name}` });
+    const [{ lat, lon }, priority] = [placeNamed(fields.place.value), Number(fields.priority.value)];
+    const unchanged = old ? [lat === old.lat && lon === old.lon && 'position', priority === (old.priority ?? 0) && 'priority'].filter(Boolean) : [];
+    if (unchanged.length === 2) return;
+    const leave = unchanged.length ? ifChecked(unchanged) : undefined;
+    const result = await attempt({ put_incident: { name, lat, lon, priority }, leave }, { about: `${old ? 'changing' : 'registering'} ${name}` });
     if (result?.outcome === 'rejected') throw new Error(`That did not work: ${result.reason}.`);
   });
 }

@@ -23,6 +23,9 @@ const unitsWords = ({ kind, tag }) => (kind ? `each ${kind}` : `each unit with t
 /** @param {{ hours: number, in_hours: number }} limit */
 const hoursWords = ({ hours, in_hours: window }) => `${count(hours, 'hour')} in any ${window > 48 && window % 24 === 0 ? count(window / 24, 'day') : count(window, 'hour')}`;
 
+/** @param {Limit} [limit] */
+const essence = (limit) => limit && `${unitsWords(limit)} ${hoursWords(limit)}`;
+
 /** @param {Limit} [old] */
 function edit(old) {
   const all = [{ kind: old?.kind, tag: old?.tag }, ...[...fleet.values()].map(({ kind }) => ({ kind })), ...knownTags().map((tag) => ({ tag }))].slice(old ? 0 : 1);
@@ -37,7 +40,10 @@ function edit(old) {
     const id = old?.id ?? fields.limit.value.trim().replace(/\s+/g, '-');
     const limit = { id, ...choices[Number(fields.units.value)], hours: Number(fields.hours.value), in_hours: Number(fields.window.value) };
     if (!/^[\w.~:@+=-]+$/.test(id)) throw new Error('Name the limit with letters from A to Z, digits, spaces, dots and dashes.');
-    if (!old && listed.some((other) => other.id === id)) throw new Error(`There is a limit ${id} already. Choose “Change” in its row.`);
+    if (!old && listed.some((other) => fold(other.id) === fold(id))) throw new Error(`There is a limit ${id} already. Choose “Change” in its row.`);
+    if (old && essence(old) !== essence((await get('/v1/limits')).limits.find((/** @type {Limit} */ other) => other.id === id))) {
+      throw new Error('Somebody has changed or ended this limit since you opened it. Go back, and look at it again.');
+    }
     if (limit.hours >= limit.in_hours) throw new Error('Allow fewer hours than the window has.');
     const result = await attempt({ put_limit: limit }, { about: `limiting ${unitsWords(limit)} to ${hoursWords(limit)}` });
     if (result?.outcome === 'rejected') throw new Error(`That did not work: ${result.reason}.`);

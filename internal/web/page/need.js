@@ -67,7 +67,7 @@ function offerTags(fieldset, kind, unit) {
   const searches = !unit || [...fieldset.querySelectorAll('.fallbacks select')].some((select) => select.value === 'nearby');
   group.hidden = !tags.length || !searches;
   fill(group, JSON.stringify([kind, own]), h('legend', {}, unit ? 'A substitute must have' : 'It must have'),
-    tags.map((tag) => h('label', { class: 'tick' }, h('input', { type: 'checkbox', value: tag, checked: ticked.includes(tag) }), tagWords(tag))));
+    tags.map((tag) => h('label', { class: 'tick' }, h('input', { type: 'checkbox', value: tag, checked: ticked.includes(tag) }), first?.condition ? tag : tagWords(tag))));
 }
 
 export function showFields(fieldset) {
@@ -102,7 +102,7 @@ export function needFields(slot, fallbacks) {
   const demands = search ?? fallbacks?.find(({ kind }) => kind);
   const { units: shunned, where } = shunnedBy(demands);
   const condition = search && conditionOf({ ...search, where });
-  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands), condition, shunned });
+  if (demands) wished.set(fieldset, { resource: slot.resource, tags: condition ? search.tags ?? [] : wishesOf(demands), condition, shunned });
   if (condition) $('.tags', fieldset).after(h('p', { class: 'quiet' }, `A search keeps the request’s condition: ${condition}`));
   $('.window', fieldset).append(windowFields(slot));
   $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? (search ? [] : [fallbackRow('nearby')]));
@@ -126,9 +126,9 @@ export function readNeed(fieldset) {
   const window = readWindow(fieldset.elements);
   const unit = kind.value ? null : unitNamed(resource.value);
   showFields(fieldset); // the fleet may have come since the unit was typed
-  const demands = demanding([...fieldset.querySelectorAll('.tags :checked')].map((box) => box.value));
+  const tags = [...fieldset.querySelectorAll('.tags :checked')].map((box) => box.value);
   const { condition, shunned = [] } = wished.get(fieldset) ?? {};
-  if (condition) demands.where = demands.where ? `(${condition}) && ${demands.where}` : condition;
+  const demands = condition ? { tags, where: condition } : demanding(tags); // beside a condition, the replica's offers also take tags literally
   const [like] = shunning([unit ? { kind: unit.kind, ...demands } : { kind: kind.value, near: placeNamed(place.value), ...demands }], shunned);
   const search = unit ? null : { ...like, within_km: Number(km.value) };
   const fallbacks = [...$('.fallbacks', fieldset).children].map((row) =>

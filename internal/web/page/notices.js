@@ -3,7 +3,7 @@ import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
 import { isOnDisk } from './durable.js';
-import { abandon, dismiss, entries, isUnsent, submit } from './outbox.js';
+import { abandon, dismiss, entries, isUnsaved, submit } from './outbox.js';
 import { savedWords } from './story.js';
 import { settings } from './user.js';
 import { count } from './words.js';
@@ -12,51 +12,37 @@ const ANSWERS_SHOWN = 2;
 
 const someOf = (abouts) => (abouts.length > 1 ? `${abouts[0]}, and ${abouts.length - 1} more` : abouts[0]);
 
-const UNSAVED = 'Not saved yet';
-
-// takeBackUnsaved is for when nothing is left to try.
-export const takeBackUnsaved = () => $('#done').textContent.startsWith(UNSAVED) && say($('#done'), '');
-
 export const NOT_ON_DISK = 'This device has not stored it yet, so keep the page open. It would be lost if the battery ran out.';
 
+const UNSAVED = 'Not saved yet';
+
+const unsaved = () => entries().filter((entry) => (isUnsaved(entry) || entry.reading) && !entry.write.seen);
+
+let unsavedIDs = []; // as they were when the page last spoke of them
+
 export function sayUnsaved(about) {
-  const prospect = entries().filter(isUnsent).every(({ write }) => isOnDisk(write.id)) ? 'This page will keep trying while it is open.' : NOT_ON_DISK;
-  say($('#done'), `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. ${prospect}`);
-  correctUnsaved();
+  unsavedIDs = unsaved().map(({ write }) => write.id);
+  const prospect = entries().filter(isUnsaved).every(({ write }) => isOnDisk(write.id)) ? 'This page will keep trying while it is open.' : NOT_ON_DISK;
+  say($('#done'), unsavedIDs.length ? `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. ${prospect}` : '');
 }
 
 // recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
 export function recallUnsent() {
-  const unsent = entries().filter((entry) => (isUnsent(entry) || entry.reading) && !entry.write.seen);
-  if (unsent.length) sayUnsaved(someOf(unsent.map(({ about }) => about)));
+  if (unsaved().length) sayUnsaved(someOf(unsaved().map(({ about }) => about)));
 }
 
-const saySaved = (abouts) => say($('#done'), `Saved: ${someOf(abouts)}.`);
-
-// The tabs share an outbox, so another may send this tab's write and get its answer.
-const tabs = new BroadcastChannel(`${settings.prefix}saved`);
-let savedElsewhere = []; // since this tab's last write began
-
-function correctUnsaved() {
-  const said = $('#done').textContent;
-  const about = said.startsWith(UNSAVED) && savedElsewhere.find((words) => said.includes(`: ${words}. It may`));
-  if (about) saySaved([about]);
+// correctUnsaved keeps that notice true. The tabs share an outbox, so any of them may have sent a write, or dropped it.
+export function correctUnsaved() {
+  if (!$('#done').textContent.startsWith(UNSAVED)) return;
+  const left = unsaved();
+  if (!unsavedIDs.every((id) => left.some(({ write }) => write.id === id))) sayUnsaved(someOf(left.map(({ about }) => about)));
 }
 
-tabs.addEventListener('message', ({ data }) => {
-  savedElsewhere = data;
-  correctUnsaved();
-});
-
-addEventListener('saved', ({ detail }) => {
-  saySaved(detail);
-  tabs.postMessage(detail);
-});
+addEventListener('saved', ({ detail }) => say($('#done'), `Saved: ${someOf(detail)}.`));
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
   say($('#done'), '');
-  savedElsewhere = [];
   const result = await submit(write, details);
   if (write.book && result?.outcome === 'booked') dispatchEvent(new CustomEvent('booked', { detail: result.id }));
   if (!result) sayUnsaved(details.about);

@@ -2,10 +2,11 @@
 // The replica's offers for unfilled requests: putting one in words, and taking many at once.
 /** @import { Diversion, Offer, Result } from 'api' */
 import { get, getAll, post } from './api.js';
-import { newID } from './outbox.js';
-import { DAY_MS, count, crewOf, distance, dotted, fold, list, span } from './words.js';
+import { newID, tell } from './outbox.js';
+import { DAY_MS, count, crewOf, distance, dotted, fold, list, span, warningWords } from './words.js';
 
 const BATCH_MAX = 100; // books, since nginx takes no more than 1 MiB
+const WARNINGS_MAX = 5;
 
 /** @type {(offer: Offer, unit: { resource: string }) => boolean} */
 const isOwn = ({ needs }, unit) => needs.some(({ resource }) => fold(resource ?? '') === fold(unit.resource));
@@ -48,6 +49,13 @@ export async function withOffers(changes) {
   });
 }
 
+/** @param {Result[]} results */
+function tellWarnings(results) {
+  const all = [...new Set(results.flatMap(({ warnings }) => warnings ?? []).map(warningWords))];
+  const more = all.length > WARNINGS_MAX ? ` And ${(all.length - WARNINGS_MAX).toLocaleString()} more; see “Incidents” and “Limits”.` : '';
+  if (all.length) tell(`What you have filled has ${count(all.length, 'warning')}. ${all.slice(0, WARNINGS_MAX).join(' ')}${more}`);
+}
+
 /**
  * takeAll books some offers, urgent ones first. It passes the outbox by, since nothing need be remembered: a request that is not
  * filled stays listed, and one that is refuses a second unit.
@@ -64,6 +72,8 @@ export async function takeAll(offers, progress) {
     while (routine.length) progress(results.push(...(await post('/v1/writes/batch', { writes: routine.splice(0, BATCH_MAX).map(writeOf) })).results));
   } catch (cause) {
     throw new Error(`${results.length} of ${count(offers.length, 'booking')} are known to be saved. ${/** @type {Error} */ (cause).message}. Apply again: no request gets two units.`, { cause });
+  } finally {
+    tellWarnings(results);
   }
   return results;
 }
@@ -76,7 +86,8 @@ export function takenWords(results) {
   const others = [
     [those(({ outcome, cause }) => outcome === 'booked' && Boolean(cause)), 'got the next nearest unit, since the one on offer had gone'],
     [those(({ cause }) => cause === 'filled'), 'had been filled meanwhile'],
-    [those(({ outcome, cause }) => outcome === 'rejected' && cause !== 'filled'), 'could not be filled after all'],
+    [those(({ cause }) => cause === 'changed'), 'had been withdrawn or changed meanwhile, and got no unit'],
+    [those(({ outcome, cause }) => outcome === 'rejected' && cause !== 'filled' && cause !== 'changed'), 'could not be filled after all'],
     [those(({ outcome }) => outcome === 'pending'), 'have no answer yet'],
   ].filter(([n]) => n).map(([n, what]) => ` ${n.toLocaleString()} ${what}.`);
   return `Filled ${count(booked, 'request')}.${others.join('')} Any that is lost before it is final comes back to this list.`;

@@ -4,59 +4,76 @@
 //   windows   those whose dates may be mistyped
 //   held      what the booking that it amends holds; see holding.js
 //   refused   the last book that the same form was refused
+//   wanted    the needs of the request that it fills
 //   asked     true once a question has been shown
 //   diverts   true if it is to displace whatever is in its way
 import { ownClashes, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
-import { ask } from './dialog.js';
+import { ask, pick } from './dialog.js';
+import { uncovered } from './difference.js';
 import { agreeOnLosers } from './divert.js';
-import { fleet } from './fleet.js';
+import { fleet, kindOf } from './fleet.js';
 import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
-import { takeBackUnsaved } from './notices.js';
-import { addAll, entries, flush, isUnsent, noteAsked, orphans, redo, tell, vet } from './outbox.js';
+import { addAll, entries, flush, noteAsked, orphans, redo, tell, vet } from './outbox.js';
 import { radioWords } from './reach.js';
 import { rebook } from './rebook.js';
-import { needWords } from './story.js';
+import { asSlot, needWords } from './story.js';
 import { swapWith } from './swap.js';
 import { putBack } from './unit.js';
 import { meant } from './window.js';
-import { slotsWords } from './words.js';
+import { list, slotsWords, span } from './words.js';
 
 // With a fallback, asking again for a unit that the crew has would get it a second one.
 async function wantsAnother(books, place) {
   const [{ crew, for: owner }] = books;
   const needs = books.flatMap((book) => book.needs);
   const own = await ownClashes(needs, crew, owner, entries().filter((entry) => entry.place < place));
-  const words = `${crew} already has ${slotsWords(own)}. To alter that booking, choose “Change” on it. A new one can only get another unit or time, by a fallback.`;
+  const words = `${crew} already has ${slotsWords(own.map(asSlot))}. To alter that booking, choose “Change” on it. A new one would get another unit or time.`;
   return !own.length || ask('That is booked already', words, 'Book another as well');
 }
 
 // Only the user knows whether a booking is another try at what was just refused. If it is, dispatch must not send a second unit.
-const isAnotherTry = ({ needs }) =>
-  ask('Is this in its place?', `You were refused ${needWords(needs)}. ${radioWords(status) || 'That request is listed for dispatch, which may still fill it.'}`, 'Yes, in its place', 'No, I need both');
+const IN_ITS_PLACE = 'Yes, in its place';
+const askIfAnotherTry = ({ needs }) =>
+  pick('Is this in its place?', `You were refused ${needWords(needs)}. ${radioWords(status) || 'That request is listed for dispatch, which may still fill it.'}`, [IN_ITS_PLACE, 'No, I need both']);
+
+// Any booking fills a request, and so ends it for all its hours. And one that is refused becomes what the request asks for.
+async function standsInFor(needs, wanted) {
+  const dropped = [...new Set(uncovered(wanted, needs).map(span))];
+  const words = `The request also has ${list(dropped)}. It ends with this booking, so no unit will be sent for that time. To cover it, go back and add another unit.`;
+  if (dropped.length && !await ask('Go without the other hours?', words, 'Yes, go without')) return false;
+  const lacking = [...new Set(wanted.map(kindOf))].filter((kind) => kind && !needs.some((need) => kindOf(need) === kind));
+  return !lacking.length || ask('Another kind of unit?', `The request is for the kind ${list(lacking)}. It will no longer ask for that, even if this booking is refused.`, 'Yes, another kind');
+}
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
-  const [{ write, place, checking: { windows, held, refused, diverts } }] = made;
+  const [{ write, place, checking: { windows, held, refused, wanted, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
   if (held) {
     const spared = await sparingHeld(write, held);
     return spared && [spared];
   }
-  if (refused && await isAnotherTry(refused)) write.book.request = refused.request;
+  if (wanted && !await standsInFor(write.book.needs, wanted)) return null;
+  const answer = refused && await askIfAnotherTry(refused);
+  if (refused && !answer) return null;
+  if (answer === IN_ITS_PLACE) write.book.request = refused.request;
   if (!diverts) return await wantsAnother(writes.flatMap(stepsOf).map((step) => step.book), place) ? writes : null;
   const losers = await agreeOnLosers(write.book.needs);
-  if (losers?.length) write.book.divert = losers;
-  return losers && writes;
+  return losers && [{ ...write, book: { ...write.book, ...losers } }];
 }
 
 // A question that was left open is no consent, even if a later check finds nothing to ask.
 async function agreedAtLast(made) {
   const [{ write, about, checking: { asked } }] = made;
   const what = made.length > 1 ? `${about}, and ${made.length - 1} more` : about;
-  if (asked && !await ask('Do you still want this?', `The page was closed on a question about ${what}. Nothing has been sent.`, 'Yes, go on', 'No, drop it')) return null;
+  if (asked && !await ask('Do you still want this?', `A question about ${what} was left open, in another tab or when the page was closed. Nothing has been sent.`, 'Yes, go on', 'No, drop it')) return null;
+  if (asked && !entries().some((entry) => entry.write.id === write.id && entry.checking)) {
+    tell(`That was answered in another tab, so this answer has done nothing: ${what}.`);
+    return null;
+  }
   const note = () => noteAsked(write.id);
   addEventListener('asking', note);
   return agreed(made).finally(() => removeEventListener('asking', note));
@@ -79,5 +96,4 @@ export async function askLate() {
   }
   const begun = orphans().find((entry) => entry.reading);
   if (begun && fleet.size) await redo(begun, { putBack, putHold, rebook, swapWith });
-  if ((first || begun) && !entries().some((entry) => entry.reading || isUnsent(entry))) takeBackUnsaved();
 }

@@ -1,27 +1,21 @@
 // Making good a booking that was lost, or whose unit is out of service, in one step.
 import { find } from './api.js';
 import { demanding, freeUnits } from './capable.js';
-import { lostTime } from './difference.js';
+import { lostTime, minus, toCome } from './difference.js';
 import { asAsked } from './fleet.js';
 import { restating } from './level3.js';
 import { perform } from './notices.js';
 import { readFor, replacedMarks } from './outbox.js';
 import { needWords, sortOf } from './story.js';
-import { hashOf, overlap, thisMinute } from './words.js';
+import { hashOf, overlap } from './words.js';
 
 export const REBOOK_KM = 100;
-
-const bare = ({ resource, start, end }) => ({ resource, start, end });
 
 // A booking that has only a broken unit still stands, and is amended so that it never holds both.
 export const stillStands = (change) => sortOf(change) === 'out of service';
 
-// slotsToReplace returns what is still to come of the slots that the crew has lost, or can't use.
-export function slotsToReplace(change) {
-  if (!stillStands(change)) return lostTime(change);
-  const from = thisMinute();
-  return (change.broken ?? []).filter((slot) => Date.parse(slot.end) > Date.parse(from)).map((slot) => ({ ...bare(slot), start: Date.parse(slot.start) < Date.parse(from) ? from : slot.start }));
-}
+// slotsToReplace returns the time still to come that the crew has lost, or in which its unit is out of service.
+export const slotsToReplace = (change) => (stillStands(change) ? toCome(change.broken ?? []) : lostTime(change));
 
 // requestOf is the same on every device, so two that rebook get one unit. A booking that has lost only part of its time
 // still fills its own request, so that part gets another. The change names it, unless a primary of 0.3.1 has decided the loss.
@@ -53,9 +47,10 @@ export async function rebook(change, offer) {
   if (!stillStands(change)) return perform(anew, details);
   const essence = (some) => some.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');
-  const all = restating(change.now.map((slot) => {
-    const relief = needs[slots.findIndex((rest) => rest.resource === slot.resource && overlap(rest, slot))];
-    return relief ? { ...relief, start: slot.start } : bare(slot);
+  const all = restating(change.now.flatMap((slot) => {
+    const reliefs = needs.filter((_, i) => slots[i].resource === slot.resource && overlap(slots[i], slot))
+      .map((need) => (Date.parse(need.start) <= Date.now() ? { ...need, start: slot.start } : need)); // the replica's clock says when it takes over
+    return [...reliefs, ...minus(slot, reliefs)];
   }), change.now);
   return perform({ amend: { booking: change.booking, if_version: booking.version, needs: all, keep: true } }, details);
 }

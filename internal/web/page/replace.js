@@ -2,30 +2,60 @@
 // Replace means "for these hours, another unit". The booking keeps every other hour that it has, and no fallback leads back to the old unit.
 /** @import { Need } from 'api' */
 import { shunning } from './capable.js';
-import { minus } from './difference.js';
-import { fleet, incidentNamed } from './fleet.js';
+import { beyond, minus, toCome } from './difference.js';
+import { fleet, incidentNamed, kindOf } from './fleet.js';
 import { isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string, else?: Need['else'] }} Slot that of an unanswered edit has fallbacks, and may lack a resource */
-/** @typedef {{ need: Need, slot?: Slot }} Row a need of the form, and the slot that it was opened with unless the user has added it */
+/** @typedef {Slot & { slot: Slot, broken: boolean }} Opening what a row of the form starts with: some hours of a slot, which may be out of service */
+/** @typedef {{ need: Need, slot?: Slot, opening?: Opening }} Row a need of the form, and the slot that it relieves. One that the user has added has no opening. */
+
+/**
+ * openings returns the form's rows: for each slot its broken hours, or else all that is still to come.
+ * @type {(slots: Slot[], broken: Slot[]) => Opening[]}
+ */
+export const openings = (slots, broken) => slots.flatMap((slot) => {
+  const out = toCome(beyond([slot], beyond([slot], broken)));
+  return (out.length ? out : toCome([slot])).map((part) => ({ ...slot, ...part, slot, broken: out.length > 0 }));
+});
 
 /** @type {(row: Row, now: number) => boolean} */
-function isAltered({ need, slot }, now) {
+function isAltered({ need, opening }, now) {
   const from = (/** @type {{ start: string }} */ { start }) => Math.max(Date.parse(start), now);
-  return !slot || need.resource !== slot.resource || from(need) !== from(slot) || Date.parse(need.end) !== Date.parse(slot.end);
+  return !opening || need.resource !== opening.resource || from(need) !== from(opening) || Date.parse(need.end) !== Date.parse(opening.end);
 }
 
 /**
- * chosen returns the rows that are to be replaced: those that the user has altered, or else those of the only unit, or of the broken ones.
- * @type {(rows: Row[], broken: string[]) => Row[]}
+ * placed gives an added row the slot that it relieves: that of the last altered row of its kind, or else that of the booking's only such unit.
+ * Without one it is a further unit.
+ * @type {(added: Row, altered: Row[], slots: Slot[]) => Row}
  */
-function chosen(rows, broken) {
-  const oneUnit = new Set(rows.map(({ slot }) => slot?.resource)).size === 1;
+function placed({ need }, altered, slots) {
+  const isAlike = (/** @type {Need} */ other) => kindOf(other) === kindOf(need);
+  const during = slots.filter((slot) => overlap(slot, need));
+  const row = altered.findLast((other) => other.slot && (isAlike(other.slot) || isAlike(other.need)) && during.some((slot) => slot.resource === other.slot?.resource));
+  const candidates = during.filter((slot) => (row ? slot.resource === row.slot?.resource : isAlike(slot)));
+  return { need, slot: new Set(candidates.map((slot) => slot.resource)).size === 1 ? candidates[0] : undefined };
+}
+
+/**
+ * chosen returns the rows that are to be replaced: those that the user has altered or added, or else the broken ones, or else those of the only unit.
+ * A slot that is cut can't keep its other broken hours, so those are replaced with it.
+ * @type {(rows: Row[], slots: Slot[]) => Row[]}
+ */
+function chosen(rows, slots) {
   const now = Date.now();
-  const altered = rows.filter((row) => isAltered(row, now));
-  const some = altered.length ? altered : rows.filter(({ slot }) => oneUnit || broken.includes(slot?.resource ?? ''));
-  if (!some.length) throw new Error('Say which unit is to be replaced: give it another name or other hours, or keep the others as they are.');
-  return some;
+  const altered = rows.filter((row) => isAltered(row, now)).map((row, _, all) => (row.opening ? row : placed(row, all, slots)));
+  const broken = rows.filter((row) => row.opening?.broken && !isAltered(row, now));
+  if (altered.length) {
+    return [...altered, ...broken.flatMap((row) => {
+      const reliefs = altered.filter(({ slot }) => slot === row.slot).map(({ need }) => need);
+      return reliefs.length ? minus(/** @type {Slot} */ (row.need), reliefs).map((part) => ({ ...row, need: { ...row.need, ...part } })) : [];
+    })];
+  }
+  if (broken.length) return broken;
+  if (new Set(rows.map(({ slot }) => slot?.resource)).size === 1) return rows;
+  throw new Error('Say which unit is to be replaced: give it another name or other hours, or keep the others as they are.');
 }
 
 /**
@@ -47,10 +77,10 @@ function relief({ need, slot }, shunned, incident) {
 /**
  * replacement returns the needs of the amend: the reliefs, the other hours of the units that they relieve, and the rest of the booking.
  * The form was opened with `slots`. Those that are `held` differ if an edit has no answer yet.
- * @type {(rows: Row[], slots: Slot[], holding: { slots: Slot[], broken: string[] }, incident: string) => { reliefs: Need[], relieved: Need[], others: Need[] }}
+ * @type {(rows: Row[], slots: Slot[], held: Slot[], incident: string) => { reliefs: Need[], relieved: Need[], others: Need[] }}
  */
-export function replacement(rows, slots, { slots: held, broken }, incident) {
-  const replaced = chosen(rows, broken);
+export function replacement(rows, slots, held, incident) {
+  const replaced = chosen(rows, slots);
   // An amend may take its own slots again, so a search could also find another unit of the booking.
   /** @type {(need: Need, slot?: Slot) => string[]} */
   const ownUnits = (need, slot) => [...slots, ...held].filter((each) => each.resource && (each === slot || overlap(each, need))).map(({ resource }) => resource);
@@ -60,8 +90,9 @@ export function replacement(rows, slots, { slots: held, broken }, incident) {
   const [relieved, others] = /** @type {Need[][]} */ ([[], []]);
   for (const slot of slots) {
     const row = rows.find((each) => each.slot === slot);
-    const its = reliefs.filter((_, i) => replaced[i] === row);
-    const parts = row && !its.length ? [{ ...row.need, start: slot.start }] : minus(slot, its).map((part) => ({ ...part, else: slot.else }));
+    // An added row may reach over several slots of its unit.
+    const its = reliefs.filter((need, i) => replaced[i].slot === slot || (!replaced[i].opening && replaced[i].slot && replaced[i].slot?.resource === slot.resource && overlap(need, slot)));
+    const parts = row && !its.length ? [{ ...row.need, start: slot.start, end: slot.end }] : minus(slot, its).map((part) => ({ ...part, else: slot.else }));
     (its.length ? relieved : others).push(...parts.filter((part) => !isOver(part)).map(keeping));
   }
   return { reliefs, relieved, others };

@@ -1,7 +1,7 @@
 // Changes and answers, as sentences.
 import { status } from './banner.js';
 import { compared } from './capable.js';
-import { atOneTime, beyond, concerned, joined, lostTime, minus, sameTime, toCome, without } from './difference.js';
+import { atOneTime, beyond, concerned, joined, lostTime, minus, sameTime, toCome, uncovered, without } from './difference.js';
 import { radioWords } from './reach.js';
 import { user } from './user.js';
 import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf, warningWords } from './words.js';
@@ -72,6 +72,12 @@ function replacements(slots, before) {
 // named gives the times of some of a booking's slots, unless the whole booking is for one time.
 const named = (some, all) => (atOneTime(all) ? unitsOf(some) : slotsWords(some));
 
+// outageHours gives a slot's broken hours after some words. It returns '' if those are all of the slot.
+export function outageHours(slot, broken = [], lead = ' for ') {
+  const parts = broken.filter((part) => part.resource === slot.resource && overlap(part, slot));
+  return parts.length && beyond(toCome([slot]), parts).length ? lead + list(parts.map(span)) : '';
+}
+
 // shiftsOf counts the different times that a change concerns.
 export const shiftsOf = (change) => new Set(concerned(change).map(span)).size;
 
@@ -92,7 +98,10 @@ export function sortOf(change) {
   return without(was, now).length || without(now, was).length ? 'moved' : 'to check';
 }
 
-export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
+// isSpare reports whether another booking under the same number makes up for all that a crew has lost; see doubles.js.
+export const isSpare = ({ was, asked, keeps }) => keeps?.length > 0 && !uncovered(asked ?? was, keeps).length;
+
+export const isDire = (change) => !change.past && !isSpare(change) && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
 // A change that moves a booking to another time concerns both.
 export function startOf(change) {
@@ -129,6 +138,11 @@ const FORGOTTEN = 'Part of its history has been archived, so this machine can’
 const UNDECIDED = 'This machine is catching up, and can’t say yet what has become of it. Don’t count on it until this says more.';
 const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
 
+const STALE_FILL = 'the request had been withdrawn or changed meanwhile';
+
+// wasStale reports whether a change is the loss of a fill, whose request was no longer as its author saw it.
+export const wasStale = ({ kind, cause }) => kind === 'lost' && cause === 'changed';
+
 const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none of the time that you have left.';
 
 // A change that has no slots says what was asked for.
@@ -141,14 +155,15 @@ export const wasWithdrawn = ({ kind, cause, by }) => hasEnded(kind) && cause ===
 const refillOf = ({ was, now }) => [toCome(beyond(now, was)), toCome(now), now].find((slots) => slots.length);
 
 export function storyOf(change) {
-  const { kind, was, now, by, asked, broken = [] } = change;
+  const { kind, was, now, by, asked, taken, keeps = [], broken = [] } = change;
+  const reason = taken ? whyNot(taken.unit, { cause: 'held', by: taken.by }) : wasStale(change) ? sentence(STALE_FILL) : why(change);
+  const outage = change.out_of_service && `${broken.length ? named(broken, [...now, ...broken]) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`;
   if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
   const gone = without(was, now);
   if (kind === 'refilled') {
     const [lost, gaps] = [toCome(beyond(was, now)), gapsOf(change)];
-    return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, (lost.length || change.cause === 'filled') && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : why(change)),
-      `In its place you have ${slotsWords(refillOf(change))}.`, gaps.length && `You have nothing for ${list([...new Set(gaps.map(span))])}.`,
-      change.out_of_service && `${unitsOf(broken)} is out of service.`);
+    return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, (lost.length || change.cause === 'filled') && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : reason),
+      `In its place you have ${slotsWords(refillOf(change))}.`, gaps.length && `You have nothing for ${list([...new Set(gaps.map(span))])}.`, outage);
   }
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
@@ -157,24 +172,26 @@ export function storyOf(change) {
   return told(
     asked && `You asked for ${askedWords(asked)}.`,
     gone.length && `You had ${named(gone, was)}.`,
-    wasWithdrawn(change) ? `${kind === 'diverted' ? 'It was diverted. ' : ''}Your request was withdrawn by ${by}, so no unit will be sent for it.` : causes[kind] ?? why(change),
+    wasWithdrawn(change) ? `${kind === 'diverted' ? 'It was diverted. ' : ''}Your request was withdrawn by ${by}, so no unit will be sent for it.` : causes[kind] ?? reason,
     gained && `You now have ${gained}.`,
     beyond(now, was).length && lost.length && `You have nothing for ${list([...new Set(lost.map(span))])}. If you rebook that, give back what you no longer need.`,
-    onlyWorked && 'You have nothing from now on. The hours that you have worked stay on the record.',
+    keeps.length && `You keep ${slotsWords(keeps)}.`,
+    onlyWorked && !keeps.length && 'You have nothing from now on. The hours that you have worked stay on the record.',
     !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
-    !now.length && change.cause !== 'filled' && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
-    change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
+    !now.length && !keeps.length && change.cause !== 'filled' && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
+    outage,
     kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }
 
 // inBrief tells a dispatcher of another's change.
-export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broken = [] }) {
+export function inBrief({ was, now, asked, kind, cause, out_of_service: isBroken, broken = [] }) {
   const slots = (some) => list(some.map((slot) => `${slot.resource} (${span(slot)})`));
   const what = slots(was) || (asked ? `a request for ${askedWords(asked)}` : 'a request that had no answer');
   if (kind === 'pending') return `in doubt: ${slots(was) || slots(now) || what}; this machine is catching up`;
+  if (wasStale({ kind, cause })) return `lost: ${what}; ${STALE_FILL}`;
   if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
-  const broke = !isBroken ? '' : now.length > 1 && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
+  const broke = !isBroken ? '' : (now.length > 1 || without(now, broken).length) && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
   if (kind === 'refilled') return `lost ${slots(toCome(beyond(was, now))) || what}, now has ${slots(refillOf({ was, now }))}${broke}`;
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
@@ -198,16 +215,27 @@ export function newsOf(entry, result) {
   return told(outcomeNews(entry, result) || (warnings.size && `Saved: ${entry.about}.`), ...warnings);
 }
 
+// whyRefused has words for the causes that depend on the write. It names a unit that is out of service, which may be one that was only to be kept.
+function whyRefused(write, result) {
+  const { amend, book } = write.plan?.[0].do[0] ?? write;
+  if (write.move && result.cause === 'superseded') return 'A later report of where it is stands.';
+  if (result.cause === 'changed' && (write.book || write.put_incident)) return write.book ? sentence(STALE_FILL) : 'It had been taken out of the register.';
+  if (result.cause === 'changed' && (write.cancel ?? write.release)?.if_versions) return 'One of the request’s bookings had been changed or ended meanwhile. Look at them again.';
+  if (result.cause === 'held' && write.book?.divert) return 'What is in its way was no longer as you were shown it, so nothing was diverted. The request is under “Unfilled”.';
+  if (result.cause !== 'out_of_service' || !((amend ?? book)?.needs?.length > 1) || !result.reason) return why(result);
+  return told(sentence(result.reason.replace(/^.*need \d+: /, '')), amend && 'A booking can’t be changed so that it keeps a unit for such hours, so give all of those to another.');
+}
+
 function outcomeNews({ write, about, replaces, untold }, result) {
   const needs = (write.book ?? write.amend)?.needs;
   const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued.replace(/booking \S+,/, 'a booking')}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
     const perhaps = result.state !== 'committed' && !refusalStands(write, result);
-    return told(`That did not work: ${about}.`, write.move && result.cause === 'superseded' ? 'A later report of where it is stands.' : why(result),
+    return told(`That did not work: ${about}.`, whyRefused(write, result),
       (needs?.length > 1 || write.plan) && 'It was all or none.',
       write.plan && 'Everything stays as it was.',
       perhaps && 'If it goes through after all, you will be told.',
-      write.book && result.cause !== 'filled' && radioWords(status),
+      write.book && !['filled', 'changed'].includes(result.cause) && radioWords(status),
       untold && `Before that: ${untold}`);
   }
   if (result.steps) return told(...result.steps.map((step, i) => outcomeNews({ write: write.plan[result.alternative].do[i] }, step)), queued);
@@ -234,7 +262,7 @@ export function savedWords(write, about, result) {
   return differs ? `the booking now has ${slotsWords(joined(step.slots))}` : about;
 }
 
-const asSlot = (need) => ({ ...need, resource: need.resource || `any ${need.else[0].kind}` });
+export const asSlot = (need) => ({ ...need, resource: need.resource || `any ${need.else[0].kind}` });
 
 export const needWords = (needs) =>
   (atOneTime(needs) ? `${list(needs.map((need) => asSlot(need).resource))} for ${span(needs[0])}` : slotsWords(needs.map(asSlot)));

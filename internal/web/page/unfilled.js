@@ -12,13 +12,13 @@ import { doublesList, heldWords } from './doubles.js';
 import { book } from './form.js';
 import { historyButton } from './history.js';
 import { hasPart, meet } from './names.js';
-import { perform } from './notices.js';
+import { clearDone, perform } from './notices.js';
 import { diversionWords, offerWords, takeAll, takeLabel, takenWords } from './offers.js';
 import { radioWords } from './reach.js';
 import { needWords, whyNot } from './story.js';
 import { restOf } from './swap.js';
-import { user } from './user.js';
-import { count, crewOf, dotted, incidentWords, isOver, span } from './words.js';
+import { settings, user } from './user.js';
+import { count, crewOf, dotted, fold, incidentWords, isOver, span } from './words.js';
 
 const READ_MAX = 2000; // requests with an offer, and as many without
 const PAGE = 50;
@@ -28,13 +28,26 @@ const WHY_UNFILLED = { diverted: 'It was diverted.', no_rights: 'Its camp had no
 
 const form = $('#unfilled-form');
 const fields = form.elements;
-const leftOut = new Set(); // by booking: the requests that the user has unticked
+
+// What Apply would cover outlasts a reload: the filters, and the requests that the user has unticked.
+const KEPT_KEY = `${settings.prefix}unfilled`;
+const kept = JSON.parse(sessionStorage.getItem(KEPT_KEY) ?? '{}');
+const leftOut = new Set(kept.leftOut);
+const keep = () => sessionStorage.setItem(KEPT_KEY, JSON.stringify({ filters: [...new FormData(form)], leftOut: [...leftOut].slice(-READ_MAX) }));
+
+/**
+ * nameOf is the same after a refused try, which lists the request under another book.
+ * @param {Offer} offer
+ */
+const nameOf = ({ owner, incident, request }) => JSON.stringify([owner, fold(incident), fold(request)]);
+
 let shown = PAGE;
 let applying = false;
 
 const reachKM = () => Number(fields.km.value) || 100;
 
 async function load() {
+  if (!fields.km.checkValidity()) throw new Error('“Within km” must be a whole number from 1 to 2,000.');
   const [incident, km, params] = [fields.incident.value.trim(), reachKM(), { mine: !user.dispatches, kind: fields.kind.value }];
   /** @type {[Offers, UnfilledPage]} */
   const [offers, page] = await Promise.all([
@@ -55,19 +68,19 @@ const take = (offer) => perform({ book: offer.book }, { urgent: offer.urgent, ab
 async function divert(offer) {
   const asked = /** @type {Diversion} */ (offer.divert).book;
   const losers = await agreeOnLosers(asked.needs);
-  if (losers) await take({ ...offer, units: /** @type {Diversion} */ (offer.divert).units, book: { ...asked, divert: losers } });
+  if (losers) await take({ ...offer, units: /** @type {Diversion} */ (offer.divert).units, book: { ...asked, ...losers } });
 }
 
 /**
  * choose opens the form with the offer, or else with what was asked for.
  * @param {Offer} offer
  */
-function choose({ needs, book: offered, request, crew, incident, note, owner }) {
+function choose({ needs, booking, book: offered, request, crew, incident, note, owner }) {
   const slots = (offered?.needs ?? needs).filter((need) => !isOver(need)).map((need) => {
     const [{ start, end }, first] = [restOf({ ...need, resource: '' }), need.else?.[0]];
     return need.resource ? { resource: need.resource, start, end } : { search: { ...first, within_km: Math.max(first?.within_km ?? 0, reachKM()) }, start, end };
   });
-  book(slots, { request, crew, incident, note, for: owner === user.name ? undefined : owner });
+  book(slots, { request, wanted: needs, listedAs: booking, crew, incident, note, for: owner === user.name ? undefined : owner });
 }
 
 /** @param {Offer} request */
@@ -82,6 +95,7 @@ async function withdraw(request) {
 async function apply(offers) {
   const focus = laterFocus();
   applying = true;
+  clearDone();
   try {
     say($('#done'), takenWords(await takeAll(offers, (done) => say($('#apply'), `Booking… ${done} of ${offers.length}`))));
   } finally {
@@ -104,7 +118,7 @@ function needLine(need, i, needs) {
 
 /** @type {(offer: Offer, km: number) => unknown} */
 function offerLines(offer, km) {
-  if (offer.book) return h('p', { class: offer.gaps && 'problem' }, `${offerWords(offer)}.`);
+  if (offer.book) return h('p', { class: offer.gaps && 'problem' }, `${offerWords(offer)}.`, offer.gaps && ' That ends the request, so the gap will no longer be listed.');
   return offer.may_be_filled_by?.map((booking) => h('p', { class: 'problem' }, `It may be filled already: ${dotted(heldWords(booking), booking.incident)}. If so, withdraw it.`)) ??
     [h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km${offer.cause === 'over_limit' ? ', and within its duty limits' : ''}.`), offer.divert && h('p', {}, diversionWords(offer.divert))];
 }
@@ -119,12 +133,13 @@ function requestRow(offer, km, onTick) {
     focus('#unfilled-title');
   }), key(name));
   const onchange = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
-    leftOut[target.checked ? 'delete' : 'add'](offer.booking);
+    leftOut[target.checked ? 'delete' : 'add'](nameOf(offer));
+    keep();
     onTick?.();
   };
   const who = [offer.urgent && h('strong', { class: 'problem' }, 'Urgent '), dotted(crewOf(offer), incidentWords(offer), !offer.request.includes(':') && offer.request)];
   return h('tr', { class: `card ${offer.urgent ? 'alarm' : ''}` },
-    h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(offer.booking), onchange, ...key('tick') }), h('span', {}, who)) : who),
+    h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(nameOf(offer)), onchange, ...key('tick') }), h('span', {}, who)) : who),
     h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine), offer.note && h('p', {}, `“${offer.note}”`)),
     h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, WHY_UNFILLED[offer.cause] ?? whyNot('The wanted unit', offer), ' ', offer.state !== 'committed' && badge(offer))),
     h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), offer.divert && action('Divert…', 'divert', divert),
@@ -134,7 +149,7 @@ function requestRow(offer, km, onTick) {
 
 /** @param {Offer[]} offers */
 function drawApply(offers) {
-  const chosen = offers.filter((offer) => offer.book && !leftOut.has(offer.booking));
+  const chosen = offers.filter((offer) => offer.book && !leftOut.has(nameOf(offer)));
   say($('#apply'), `Apply: fill ${count(chosen.length, 'request')}`);
   Object.assign($('#apply'), { disabled: !chosen.length, onclick: busy(() => apply(chosen)) });
 }
@@ -165,8 +180,12 @@ function showMore() {
   refreshUnfilled();
 }
 
-form.onchange = refreshUnfilled;
-form.onsubmit = (/** @type {Event} */ event) => {
+for (const [name, value] of kept.filters ?? []) {
+  if (name === 'kind' && value) fields.kind.append(h('option', { value }, value)); // until the fleet's kinds are known
+  Object.assign(fields[name], name === 'gaps' ? { checked: true } : { value });
+}
+form.onchange = form.onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
+  keep();
   refreshUnfilled();
 };

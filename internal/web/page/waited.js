@@ -2,7 +2,7 @@
 // How long an edit has waited in this browser. It counts from when it was made, so too short a wait pays for hours that were
 // given back, and too long a wait erases hours that were worked. The device's clock can't be believed by itself, since it may be
 // set meanwhile. So the wait is the longer of two measures, neither of which is then too long.
-import { get, lastContact } from './api.js';
+import { get, lastContact, ownContact } from './api.js';
 import { PAST_LEVEL } from './level3.js';
 
 const NOTED_MS = 5000; // the replica is told of a longer wait
@@ -12,8 +12,17 @@ const NOTED_MS = 5000; // the replica is told of a longer wait
 
 const page = Math.random();
 
+/**
+ * contactNow allows for a clock that has been set back since this page's last contact, which the steady clock shows.
+ * @returns {Contact | undefined}
+ */
+function contactNow() {
+  const setBack = ownContact ? (performance.now() - ownContact.steady) - (Date.now() - ownContact.at) : 0;
+  return ownContact && setBack > NOTED_MS ? { at: ownContact.at - setBack, skew: ownContact.skew + setBack } : lastContact();
+}
+
 /** @returns {Making} what an entry of the outbox notes when it is made */
-export const making = () => ({ made: Date.now(), contact: lastContact(), page, steady: performance.now() });
+export const making = () => ({ made: Date.now(), contact: contactNow(), page, steady: performance.now() });
 
 /**
  * bySteadyClock knows only of this page's own edits, and may leave out the time in which the device slept.

@@ -56,10 +56,11 @@ export function duration(seconds) {
 }
 
 export const slotWords = (slot) => `${slot.resource} for ${span(slot)}`;
-// slotsWords names a few slots with their times, and counts the rest.
+export const inTimeOrder = (slots) => slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
+// slotsWords names the first few slots with their times, and counts the rest.
 export const slotsWords = (slots, most = SLOTS_NAMED_MAX) => (slots.length > most
-  ? `${slots.slice(0, most - 1).map(slotWords).join('; ')}; and ${slots.length - most + 1} more, until ${day(Math.max(...slots.map(({ end }) => Date.parse(end))))}`
-  : list(slots.map(slotWords)));
+  ? `${inTimeOrder(slots).slice(0, most - 1).map(slotWords).join('; ')}; and ${slots.length - most + 1} more, until ${day(Math.max(...slots.map(({ end }) => Date.parse(end))))}`
+  : list(inTimeOrder(slots).map(slotWords)));
 export const unitsOf = (slots) => list([...new Set(slots.map((slot) => slot.resource))]);
 /** @type {(thing: { crew?: string, by?: string, owner?: string }) => string} */
 export const crewOf = ({ crew, by, owner }) => crew || owner || by || 'a crew';
@@ -70,9 +71,16 @@ export const incidentWords = ({ incident, priority }) => (priority ? `${incident
 export const attributeWords = (attributes = {}) => Object.entries(attributes).sort().map(([name, value]) => `${name.replaceAll('_', ' ')}: ${value}`);
 export const warningWords = ({ text }) => text.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, (time) => (Date.parse(time) ? `${day(time)} ${clock(time)}` : time));
 
-// fold makes equal the names that people take for the same, as the replica does.
-export const fold = (name = '') => name.normalize('NFKD').replace(/\p{Default_Ignorable_Code_Point}/gu, '').toUpperCase().toLowerCase()
-  .replace(/[\u2010-\u2015\u2212]/g, '-').replace(/[‘’ʼ]/g, "'").replace(/[“”]/g, '"').replace(/\s+/g, ' ').trim();
+const INVISIBLE = /(?!\p{Cn})\p{Default_Ignorable_Code_Point}/gu;
+const plain = (text) => text.replace(INVISIBLE, '').replace(/[\u2010-\u2015\u2212]/g, '-').replace(/[‘’ʼ]/g, "'").replace(/[“”]/g, '"');
+
+// foldCase is Unicode's case folding, which JavaScript lacks. It takes one letter at a time, or a final sigma would differ from the others.
+const foldCase = (text) => text.replace(/[^ı]/gu, (letter) => (/\p{Script=Cherokee}/u.test(letter) ? letter.toUpperCase() : letter.toLowerCase().toUpperCase().toLowerCase()));
+const caseless = (text) => plain(foldCase(text).normalize('NFKD'));
+
+// fold makes equal the names that people take for the same. It must give exactly the replica's fold.Key, since a shift's request is named by it.
+export const fold = (name = '') =>
+  (/^[ -~]*$/.test(name) ? name.toLowerCase() : caseless(caseless(plain(name).normalize('NFD')))).replace(/[\s\u0085]+/g, ' ').trim() || name;
 
 // hashOf is FNV-1a, in hexadecimal.
 export const hashOf = (text) => new TextEncoder().encode(text).reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n).toString(16);

@@ -1,0 +1,225 @@
+package demo
+
+// In these tests somebody else changes a row after the page has read it, and before the page's write takes effect.
+
+import (
+	"testing"
+
+	"github.com/go-rod/rod/lib/input"
+
+	"emberline/client"
+	"emberline/internal/trust"
+)
+
+// A race has a dispatcher work at the office, or at a camp that is cut off while the other change is made.
+type race struct {
+	rig
+	dark  bool
+	front *front
+}
+
+func atOnceAndAcrossAnOutage(t *testing.T, play func(r race)) {
+	t.Parallel()
+	t.Run("at once", func(t *testing.T) {
+		r := newRig(t, oneOffice)
+		play(race{r, false, r.newFront(dispatcher, office)})
+	})
+	t.Run("across an outage", func(t *testing.T) {
+		r := newRig(t, oneCamp)
+		play(race{r, true, r.newFront(dispatcher, engineLaptop)})
+	})
+}
+
+func (r race) open(view string) tab {
+	b := r.openPrepared(r.front.link, `{
+		const read = fetch;
+		fetch = (url, options) => read(url, options).then((answer) => (window.frozen && /v1\/(offers|incidents)/.test(url) ? new Promise(() => {}) : answer));
+	}`)
+	b.sees("#rows", "T-14")
+	b.sees("#banner", "Connected")
+	b.press(view)
+	return b
+}
+
+// meanwhile commits some writes at the office, which the page's lists don't come to show.
+func (r race) meanwhile(b tab, user string, writes ...client.Write) {
+	if r.dark {
+		r.ok(r.lab.Cut(cutCamp))
+	} else {
+		b.page.MustEval(`() => { window.frozen = true; }`)
+	}
+	r.write(user, office, writes...)
+}
+
+// ends waits for the page's first answer, and then for the end of any outage.
+func (r race) ends(b tab, atOnce, inTheDark string) {
+	r.t.Helper()
+	if r.dark {
+		b.sees("#done", inTheDark)
+		r.ok(r.lab.Heal(cutCamp))
+	} else {
+		b.sees("#done, #answers", atOnce)
+	}
+}
+
+func askAgain(number string, start, end int) client.Write {
+	w := bookingOfAll(need("T-14", start, end))
+	w.Book.Request = number
+	return w
+}
+
+func TestApplyFillsOnlyRequestsThatStandAsTheyWereShown(t *testing.T) {
+	atOnceAndAcrossAnOutage(t, func(r race) {
+		withdrawn := r.leaveUnfilled("R-1", "R-2", "R-3")[0]
+		dispatch := r.open("Unfilled")
+		dispatch.sees("#apply", "fill 3")
+		r.meanwhile(dispatch, engine, client.Write{Cancel: &client.Cancel{Booking: withdrawn}}, askAgain("R-2", 12, 23))
+		dispatch.press("Apply: fill 3 requests")
+		r.ends(dispatch, "^Filled 1 request. 2 had been withdrawn or changed", "^Filled 3 requests")
+		if r.dark {
+			dispatch.press("Not seen")
+			dispatch.pressLike("^Engine 41: 2 lost, 1 gained")
+			dispatch.sees("#unseen-list", "lost: T-.*withdrawn or changed")
+			crew := r.rig.open(engine, office)
+			crew.sees("#change-list li", "^LOST[^]*The request had been withdrawn or changed")
+			crew.seesNo("#change-list button", "Rebook|Choose")
+		}
+		if got := r.bookingsOf(engine); len(got) != 1 || got[0].Request != "R-3" {
+			r.t.Errorf("the crew has %+v", got)
+		}
+		if open := must(client.Collect(r.at[office].Unfilled(r.t.Context(), client.UnfilledFilter{}))); len(open) != 1 || !open[0].Needs[0].End.Equal(hour(23)) {
+			r.t.Errorf("the unfilled requests are %+v", open)
+		}
+	})
+}
+
+func TestChooseFillsNoRequestThatHasBeenWithdrawn(t *testing.T) {
+	atOnceAndAcrossAnOutage(t, func(r race) {
+		withdrawn := r.leaveUnfilled("R-1")[0]
+		dispatch := r.open("Unfilled")
+		dispatch.press("Choose…")
+		dispatch.enter("#needs [name=resource]", "T-31")
+		r.meanwhile(dispatch, engine, client.Write{Cancel: &client.Cancel{Booking: withdrawn}})
+		dispatch.send()
+		r.ends(dispatch, "did not work", "^Saved")
+		dispatch.sees("#answers", "did not work.*The request had been withdrawn or changed")
+		r.expectUnits(engine)
+	})
+}
+
+func TestChooseCanTryAgainWithOtherHoursAndAsksAboutAnotherKind(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.leaveUnfilled("R-1")
+	dispatch := race{r, false, r.newFront(dispatcher, office)}.open("Unfilled")
+	dispatch.press("Choose…")
+	dispatch.enter("#needs [name=resource]", "H-1")
+	dispatch.send()
+	dispatch.sees("dialog", "The request is for the kind tender")
+	dispatch.press("Go back")
+	dispatch.enter("#needs [name=resource]", "T-14")
+	dispatch.pickWindow("#needs", hour(5), hour(19))
+	dispatch.press("✕")
+	dispatch.send()
+	dispatch.sees("#answers", "did not work")
+	dispatch.enter("#needs [name=resource]", "T-31")
+	dispatch.send()
+	dispatch.sees("#done", "^Saved")
+	r.expectHours(theDay, "T-31 5-19")
+}
+
+func TestHalfOfADoubleEndsOnlyWhileTheOtherStands(t *testing.T) {
+	for name, end := range map[string]func(id string) client.Write{
+		"cancelled": func(id string) client.Write { return client.Write{Cancel: &client.Cancel{Booking: id}} },
+		"released":  func(id string) client.Write { return client.Write{Release: &client.Release{Booking: id, At: hour(7)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atOnceAndAcrossAnOutage(t, func(r race) {
+				one, other := r.makeDouble(6, 18)
+				dispatch := r.open("Unfilled")
+				dispatch.sees(`[data-key="`+one+` spare"]`, "").MustType(input.Enter)
+				dispatch.sees("dialog", "has T-14")
+				r.meanwhile(dispatch, dispatcher, end(other))
+				dispatch.press("Yes, cancel it")
+				r.ends(dispatch, "did not work", "^Saved")
+				dispatch.sees("#answers", "did not work.*One of the request’s bookings had been changed or ended")
+				if b := must(r.at[office].Booking(r.t.Context(), one)); b.Status != client.Active {
+					r.t.Errorf("the last unit is %+v", b)
+				}
+			})
+		})
+	}
+}
+
+func TestADivertTakesNoMoreThanItsDialogShowed(t *testing.T) {
+	atOnceAndAcrossAnOutage(t, func(r race) {
+		id := r.write(engine, office, bookingOfAll(need("H-4", 14, 16)))[0].ID
+		dispatch := r.open("Board")
+		dispatch.pick("#board-form [name=day]", theDay.Format("2006-01-02"))
+		dispatch.pressLike("✓ Engine 41")
+		dispatch.press("Divert H-4")
+		dispatch.enter("#words [name=crew]", "Hotshots 7")
+		dispatch.send()
+		dispatch.sees("dialog", "Loses H-4 for .*14:00–16:00")
+		r.meanwhile(dispatch, engine, client.Write{Amend: &client.Amend{Booking: id, Needs: []client.Need{need("H-4", 14, 20), need("T-33", 14, 20)}}})
+		dispatch.press("Divert")
+		if r.dark {
+			r.ends(dispatch, "", "^Saved")
+			dispatch.sees("#summary", "1 lost")
+		} else {
+			dispatch.sees("dialog", "has changed since you were asked[^]*Loses its whole booking: H-4 .*T-33")
+			dispatch.press("Go back")
+		}
+		r.expectHours(theDay, "H-4 14-20", "T-33 14-20")
+	})
+}
+
+func TestAnIncidentsFormSendsOnlyWhatWasChanged(t *testing.T) {
+	atOnceAndAcrossAnOutage(t, func(r race) {
+		put := func(name string, lat float64, priority int32) client.Write {
+			return client.Write{PutIncident: &client.PutIncident{Name: name, Lat: lat, Lon: -121, Priority: priority}}
+		}
+		r.write(dispatcher, office, put("Cedar", 44, 3), put("Pine", 44, 3))
+		dispatch := r.open("Incidents")
+		dispatch.sees(`[data-key="Pine edit"]`, "").MustType(input.Enter)
+		dispatch.enter("dialog [name=place]", "144.5, -121")
+		dispatch.press("Save")
+		dispatch.sees("dialog .problem", "^Give the place as")
+		dispatch.enter("dialog [name=place]", "44.5, -121")
+		r.meanwhile(dispatch, dispatcher, put("Pine", 44, 1), put("Cedar", 45, 3))
+		dispatch.press("Save")
+		dispatch.sees("#done", "^Saved: changing Pine")
+		dispatch.sees(`[data-key="Cedar edit"]`, "").MustType(input.Enter)
+		dispatch.sees("dialog [name=priority]", "").MustSelect("2")
+		dispatch.press("Save")
+		r.ends(dispatch, "^Saved: changing Cedar", "^Saved: changing Cedar")
+		dispatch.awaitEmptyOutbox()
+		want := map[string][2]float64{"Pine": {44.5, 1}, "Cedar": {45, 2}}
+		for _, got := range must(r.at[office].Incidents(r.t.Context())) {
+			if [2]float64{got.Lat, float64(got.Priority)} != want[got.Name] {
+				r.t.Errorf("the register has %+v", got)
+			}
+		}
+	})
+}
+
+func TestALimitsFormUndoesNobodysChange(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.tokens["chief"] = r.newToken("chief", trust.Admin)
+	put := func(hours float64) client.Write {
+		return client.Write{PutLimit: &client.PutLimit{ID: "flight-day", Kind: "helicopter", Hours: hours, InHours: 24}}
+	}
+	r.write("chief", office, put(8))
+	chief := r.open("chief", office)
+	chief.sees("#rows", "T-14")
+	chief.press("Limits")
+	chief.press("Change")
+	chief.enter("dialog [name=window]", "30")
+	r.write("chief", office, put(6))
+	chief.press("Set the limit")
+	chief.sees("dialog .problem", "Somebody has changed")
+	chief.press("Go back")
+	chief.press("Set a limit")
+	chief.enter("dialog [name=limit]", "Flight-Day")
+	chief.press("Set the limit")
+	chief.sees("dialog .problem", "There is a limit Flight-Day already")
+}

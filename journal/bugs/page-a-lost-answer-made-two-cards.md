@@ -1,0 +1,11 @@
+# A booking whose answer was lost had two cards
+
+**Found by** a tester (a model), in Chromium on release 0.4.0.
+
+**How it showed.** It was both "Not saved yet" and "Final", each with *Cancel booking*.
+
+**Cause.** The outbox and the list were drawn without a look at each other.
+
+**Fix.** A waiting write whose id the list shows is marked as arrived. It is still sent again for its answer, but nothing calls it unsaved.
+
+**Test.** `demo.TestABookingWhoseAnswerIsLostHasOneCard`. `TestLostAnswersBookOnce` had asked for the second card, and now waits for the answer instead.
