@@ -6,8 +6,8 @@
 
 **Cause.** Any booking fills its request.
 
-**Fix.** The form names the hours that would go without a unit, and asks. Each unit counts once, so one tender for two is asked about too. It also asks about another kind of unit, and an offer with a gap says that the gap leaves the list.
+**Fix.** The form names the hours that would go without a unit, and asks. Each unit counts once, so one tender for two is asked about too. An offer with a gap says that the gap leaves the list.
 
 **What else was weighed.** A second book for the rest, made only to be refused, would keep those hours listed. But if the first is lost later, both requests ask for them, and the crew gets two units.
 
-**Test.** `demo.TestChooseAsksBeforeItDropsHours`, `demo.TestChooseCanTryAgainWithOtherHoursAndAsksAboutAnotherKind`.
+**Test.** `demo.TestChooseAsksBeforeItDropsHours`.

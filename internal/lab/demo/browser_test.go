@@ -158,6 +158,15 @@ func (b tab) pressLike(pattern string) {
 	b.fail("the Tab key does not reach %q", pattern)
 }
 
+// pressOn presses the control of one row. It looks and presses in one step, since the list may be drawn anew at any time.
+func (b tab) pressOn(id, action string) {
+	b.t.Helper()
+	key := `[data-key="` + id + " " + action + `"]`
+	if err := b.patient().Wait(rod.Eval(`(key) => { const it = document.querySelector(key); it?.click(); return Boolean(it); }`, key)); err != nil {
+		b.fail("there is no %s: %v", key, err)
+	}
+}
+
 func (b tab) enter(selector, text string) {
 	b.t.Helper()
 	b.sees(selector, "").MustSelectAllText().MustInput(text)

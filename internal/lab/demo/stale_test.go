@@ -5,8 +5,6 @@ package demo
 import (
 	"testing"
 
-	"github.com/go-rod/rod/lib/input"
-
 	"emberline/client"
 	"emberline/internal/trust"
 )
@@ -107,15 +105,11 @@ func TestChooseFillsNoRequestThatHasBeenWithdrawn(t *testing.T) {
 	})
 }
 
-func TestChooseCanTryAgainWithOtherHoursAndAsksAboutAnotherKind(t *testing.T) {
+func TestChooseCanTryAgainWithOtherHours(t *testing.T) {
 	r := newRig(t, oneOffice)
 	r.leaveUnfilled("R-1")
 	dispatch := race{r, false, r.newFront(dispatcher, office)}.open("Unfilled")
 	dispatch.press("Choose…")
-	dispatch.enter("#needs [name=resource]", "H-1")
-	dispatch.send()
-	dispatch.sees("dialog", "The request is for the kind tender")
-	dispatch.press("Go back")
 	dispatch.enter("#needs [name=resource]", "T-14")
 	dispatch.pickWindow("#needs", hour(5), hour(19))
 	dispatch.press("✕")
@@ -136,7 +130,7 @@ func TestHalfOfADoubleEndsOnlyWhileTheOtherStands(t *testing.T) {
 			atOnceAndAcrossAnOutage(t, func(r race) {
 				one, other := r.makeDouble(6, 18)
 				dispatch := r.open("Unfilled")
-				dispatch.sees(`[data-key="`+one+` spare"]`, "").MustType(input.Enter)
+				dispatch.pressOn(one, "spare")
 				dispatch.sees("dialog", "has T-14")
 				r.meanwhile(dispatch, dispatcher, end(other))
 				dispatch.press("Yes, cancel it")
@@ -180,7 +174,7 @@ func TestAnIncidentsFormSendsOnlyWhatWasChanged(t *testing.T) {
 		}
 		r.write(dispatcher, office, put("Cedar", 44, 3), put("Pine", 44, 3))
 		dispatch := r.open("Incidents")
-		dispatch.sees(`[data-key="Pine edit"]`, "").MustType(input.Enter)
+		dispatch.pressOn("Pine", "edit")
 		dispatch.enter("dialog [name=place]", "144.5, -121")
 		dispatch.press("Save")
 		dispatch.sees("dialog .problem", "^Give the place as")
@@ -188,8 +182,9 @@ func TestAnIncidentsFormSendsOnlyWhatWasChanged(t *testing.T) {
 		r.meanwhile(dispatch, dispatcher, put("Pine", 44, 1), put("Cedar", 45, 3))
 		dispatch.press("Save")
 		dispatch.sees("#done", "^Saved: changing Pine")
-		dispatch.sees(`[data-key="Cedar edit"]`, "").MustType(input.Enter)
-		dispatch.sees("dialog [name=priority]", "").MustSelect("2")
+		dispatch.seesNo("dialog", "")
+		dispatch.pressOn("Cedar", "edit")
+		dispatch.pick("dialog [name=priority]", "2")
 		dispatch.press("Save")
 		r.ends(dispatch, "^Saved: changing Cedar", "^Saved: changing Cedar")
 		dispatch.awaitEmptyOutbox()

@@ -8,6 +8,7 @@ import (
 	"github.com/go-rod/rod/lib/input"
 
 	"emberline/client"
+	"emberline/internal/trust"
 )
 
 // bookAnyTender asks for one near T-41, from 14:00 to 18:00.
@@ -239,8 +240,8 @@ func TestApplyLeavesOutWhatWasUntickedAndOnlyItsLastWordStays(t *testing.T) {
 	dispatch.pick("#unfilled-form [name=km]", "90")
 	dispatch.pick("#unfilled-form [name=incident]", "Cedar")
 	dispatch.sees("#apply", "fill 3")
-	dispatch.tick(`[data-key="` + first + ` tick"]`)
-	dispatch.sees(`[data-key="`+first+` choose"]`, "").MustType(input.Enter)
+	dispatch.pressOn(first, "tick")
+	dispatch.pressOn(first, "choose")
 	dispatch.enter("#needs [name=resource]", "T-14")
 	dispatch.press("✕")
 	dispatch.send()
@@ -256,4 +257,41 @@ func TestApplyLeavesOutWhatWasUntickedAndOnlyItsLastWordStays(t *testing.T) {
 	dispatch.sees("#done", "^Filled 2 requests")
 	dispatch.seesNo("#trouble .card", "")
 	dispatch.sees("#unfilled-list", "1 request has no unit[^]*R-1")
+}
+
+func TestBulkBookingsGiveTheirWarnings(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.tokens["chief"] = r.newToken("chief", trust.Admin)
+	r.write("chief", office,
+		client.Write{PutIncident: &client.PutIncident{Name: "Cedar", Lat: 44.058, Lon: -121.315}},
+		client.Write{PutIncident: &client.PutIncident{Name: "Far", Lat: 47.6, Lon: -121.3}},
+		client.Write{PutLimit: &client.PutLimit{ID: "flight-day", Kind: "helicopter", Hours: 3, InHours: 24}})
+	r.leaveUnfilled("R-1", "R-2")
+	r.write(hotshots, office, booking("Hotshots 7", "Far", "T-22", hour(2), hour(6)))
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.press("Apply: fill 2 requests")
+	dispatch.sees("#answers", "has 1 warning. T-22 .* from Far to Cedar")
+	dispatch.press("OK")
+
+	dispatch.fillIn("H-1", "Engine 41")
+	dispatch.enter("[name=days]", "3")
+	dispatch.press("Override the duty limits")
+	dispatch.enter("[name=override]", "homes at risk")
+	dispatch.send()
+	dispatch.sees("#done", "3 booked")
+	dispatch.sees("#answers", "H-1 .*flight-day")
+}
+
+func TestAHandoverNamesAFormerCrewAndAWithdrawal(t *testing.T) {
+	r := newRig(t, oneOffice)
+	refused := r.leaveUnfilled("R-1")[0]
+	id := r.write(engine, office, bookingOfAll(need("T-42", 6, 18)))[0].ID
+	r.write(dispatcher, office,
+		client.Write{Amend: &client.Amend{Booking: id, For: hotshots, Crew: new("Hotshots 7")}},
+		client.Write{Amend: &client.Amend{Booking: id, Incident: new("Pine")}},
+		client.Write{Cancel: &client.Cancel{Booking: refused}})
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Handover")
+	dispatch.sees("#handover-list", `Reassigned T-42[^]*from Engine 41 \(e41\) to Hotshots 7 \(h7\)[^]*from Cedar to Pine[^]*R-1\s+Withdrew the request`)
 }

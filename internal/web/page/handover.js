@@ -7,7 +7,7 @@ import { $, button, excuse, fill, h, latest, table } from './dom.js';
 import { unitNamed } from './fleet.js';
 import { historyButton } from './history.js';
 import { meet } from './names.js';
-import { askedWords, whyNot } from './story.js';
+import { STALE_FILL, askedWords, whyNot } from './story.js';
 import { HOUR_MS, count, crewOf, dotted, fromInput, moment, slotsWords, toInput } from './words.js';
 
 const PAGE = 200;
@@ -44,21 +44,39 @@ async function load() {
   return { happenings: all.slice(0, Math.max(wanted, final.length)), more: more || all.length > Math.max(wanted, final.length), since: params.since, partial };
 }
 
+/**
+ * relabelling says from whom to whom a booking has gone, and from which incident.
+ * @param {Happening} happening
+ */
+function relabelling({ owner, crew, incident, was_owner: wasOwner, was_crew: wasCrew, was_incident: wasIncident }) {
+  /** @type {(crew?: string, owner?: string) => string} */
+  const who = (label, name) => (label && wasOwner !== undefined ? `${label} (${name})` : crewOf({ crew: label, owner: name }));
+  return [
+    (wasOwner ?? wasCrew) !== undefined && `It has gone from ${who(wasCrew ?? crew, wasOwner ?? owner)} to ${who(crew, owner)}.`,
+    wasIncident !== undefined && `It has gone from ${wasIncident || 'no incident'} to ${incident || 'no incident'}.`,
+  ].filter(Boolean).join(' ');
+}
+
 /** @param {Happening} happening */
-function deed({ what, was, now, asked = [], rewrite }) {
+function deed(happening) {
+  const { what, was, now, asked = [], rewrite } = happening;
   const [had, has] = [slotsWords(was), slotsWords(now)];
   if (what === 'booked') return `Booked ${has}`;
   if (what === 'refused') return `Did not get ${askedWords(asked)}`;
+  if (what === 'withdrawn') return `Withdrew the request${asked.length ? ` for ${askedWords(asked)}` : ''}`;
   if (rewrite) return what === 'cancelled' ? `Erased ${had || 'a booking'} from the record` : `Corrected the record of ${had || 'a booking'}${had === has ? '' : ` to ${has}`}`;
-  if (what === 'amended') return had === has ? `Changed the details of ${has}` : `Changed ${had || 'a booking'} to ${has}`;
+  if (what === 'amended') return had === has ? `${relabelling(happening) ? 'Reassigned' : 'Changed the details of'} ${has}` : `Changed ${had || 'a booking'} to ${has}`;
   return `${what === 'diverted' ? 'Diverted' : 'Cancelled'} ${had || 'a booking'}${has && `, which keeps ${has}`}`;
 }
+
+/** @param {Happening} happening */
+const reasonOf = ({ what, now, cause }) => (what === 'refused' && cause === 'changed' ? STALE_FILL : whyNot(now?.length ? 'The first choice' : 'It', { cause }));
 
 /** @param {Happening} happening */
 const line = (happening) => h('tr', { class: 'card' },
   h('th', { scope: 'row' }, dotted(moment(happening.at), happening.by), ' ', happening.state !== 'committed' && badge(happening)),
   h('td', {}, dotted(crewOf(happening), happening.incident, !happening.request?.includes(':') && happening.request)),
-  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(whyNot(happening.now?.length ? 'The first choice' : 'It', { cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`))),
+  h('td', {}, h('p', {}, deed(happening)), relabelling(happening) && h('p', {}, relabelling(happening)), h('p', { class: 'quiet' }, dotted(reasonOf(happening), ...[happening.reason, happening.note].map((text) => text && `“${text}”`))),
     happening.override && h('p', { class: 'problem' }, `It overrides the duty limits: “${happening.override}”`)),
   h('td', {}, historyButton(happening.booking)));
 

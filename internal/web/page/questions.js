@@ -12,7 +12,7 @@ import { isAnswering, status } from './banner.js';
 import { ask, pick } from './dialog.js';
 import { uncovered } from './difference.js';
 import { agreeOnLosers } from './divert.js';
-import { fleet, kindOf } from './fleet.js';
+import { fleet } from './fleet.js';
 import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
 import { addAll, entries, flush, noteAsked, orphans, redo, tell, vet } from './outbox.js';
@@ -38,13 +38,11 @@ const IN_ITS_PLACE = 'Yes, in its place';
 const askIfAnotherTry = ({ needs }) =>
   pick('Is this in its place?', `You were refused ${needWords(needs)}. ${radioWords(status) || 'That request is listed for dispatch, which may still fill it.'}`, [IN_ITS_PLACE, 'No, I need both']);
 
-// Any booking fills a request, and so ends it for all its hours. And one that is refused becomes what the request asks for.
-async function standsInFor(needs, wanted) {
+// Any booking fills a request, and so ends it for all its hours.
+function standsInFor(needs, wanted) {
   const dropped = [...new Set(uncovered(wanted, needs).map(span))];
   const words = `The request also has ${list(dropped)}. It ends with this booking, so no unit will be sent for that time. To cover it, go back and add another unit.`;
-  if (dropped.length && !await ask('Go without the other hours?', words, 'Yes, go without')) return false;
-  const lacking = [...new Set(wanted.map(kindOf))].filter((kind) => kind && !needs.some((need) => kindOf(need) === kind));
-  return !lacking.length || ask('Another kind of unit?', `The request is for the kind ${list(lacking)}. It will no longer ask for that, even if this booking is refused.`, 'Yes, another kind');
+  return !dropped.length || ask('Go without the other hours?', words, 'Yes, go without');
 }
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.

@@ -138,7 +138,7 @@ const FORGOTTEN = 'Part of its history has been archived, so this machine can’
 const UNDECIDED = 'This machine is catching up, and can’t say yet what has become of it. Don’t count on it until this says more.';
 const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
 
-const STALE_FILL = 'the request had been withdrawn or changed meanwhile';
+export const STALE_FILL = 'The request had been withdrawn or changed meanwhile.';
 
 // wasStale reports whether a change is the loss of a fill, whose request was no longer as its author saw it.
 export const wasStale = ({ kind, cause }) => kind === 'lost' && cause === 'changed';
@@ -156,7 +156,7 @@ const refillOf = ({ was, now }) => [toCome(beyond(now, was)), toCome(now), now].
 
 export function storyOf(change) {
   const { kind, was, now, by, asked, taken, keeps = [], broken = [] } = change;
-  const reason = taken ? whyNot(taken.unit, { cause: 'held', by: taken.by }) : wasStale(change) ? sentence(STALE_FILL) : why(change);
+  const reason = taken ? whyNot(taken.unit, { cause: 'held', by: taken.by }) : wasStale(change) ? STALE_FILL : why(change);
   const outage = change.out_of_service && `${broken.length ? named(broken, [...now, ...broken]) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`;
   if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
   const gone = without(was, now);
@@ -189,7 +189,7 @@ export function inBrief({ was, now, asked, kind, cause, out_of_service: isBroken
   const slots = (some) => list(some.map((slot) => `${slot.resource} (${span(slot)})`));
   const what = slots(was) || (asked ? `a request for ${askedWords(asked)}` : 'a request that had no answer');
   if (kind === 'pending') return `in doubt: ${slots(was) || slots(now) || what}; this machine is catching up`;
-  if (wasStale({ kind, cause })) return `lost: ${what}; ${STALE_FILL}`;
+  if (wasStale({ kind, cause })) return `lost: ${what}. ${STALE_FILL}`;
   if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
   const broke = !isBroken ? '' : (now.length > 1 || without(now, broken).length) && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
   if (kind === 'refilled') return `lost ${slots(toCome(beyond(was, now))) || what}, now has ${slots(refillOf({ was, now }))}${broke}`;
@@ -219,7 +219,7 @@ export function newsOf(entry, result) {
 function whyRefused(write, result) {
   const { amend, book } = write.plan?.[0].do[0] ?? write;
   if (write.move && result.cause === 'superseded') return 'A later report of where it is stands.';
-  if (result.cause === 'changed' && (write.book || write.put_incident)) return write.book ? sentence(STALE_FILL) : 'It had been taken out of the register.';
+  if (result.cause === 'changed' && (write.book || write.put_incident)) return write.book ? STALE_FILL : 'It had been taken out of the register.';
   if (result.cause === 'changed' && (write.cancel ?? write.release)?.if_versions) return 'One of the request’s bookings had been changed or ended meanwhile. Look at them again.';
   if (result.cause === 'held' && write.book?.divert) return 'What is in its way was no longer as you were shown it, so nothing was diverted. The request is under “Unfilled”.';
   if (result.cause !== 'out_of_service' || !((amend ?? book)?.needs?.length > 1) || !result.reason) return why(result);
