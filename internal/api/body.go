@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	valueBytesMax = 256 << 10 // one write
-	bodyBytesMax  = 32 << 20  // a batch
+	valueBytesMax  = 256 << 10 // one write
+	ticketBytesMax = 64 << 10  // what its ticket may add to that, so that any write can be sent again
+	bodyBytesMax   = 32 << 20  // a batch
 )
 
 var errOversized = errors.New("oversized")
@@ -35,7 +36,7 @@ type body struct {
 }
 
 func newBody(source io.Reader) *body {
-	b := &body{source: source, ceiling: valueBytesMax}
+	b := &body{source: source, ceiling: valueBytesMax + ticketBytesMax}
 	b.decoder = jsontext.NewDecoder(b, decodeOptions)
 	return b
 }
@@ -52,10 +53,14 @@ func (b *body) Read(p []byte) (int, error) {
 
 // value decodes the next value into v.
 func (b *body) value(v any) error {
+	start := b.decoder.InputOffset()
 	if err := json.UnmarshalDecode(b.decoder, v); err != nil {
 		return b.problem(err)
 	}
-	b.ceiling = min(b.decoder.InputOffset()+valueBytesMax, bodyBytesMax)
+	if w, ok := v.(*client.Write); ok && b.decoder.InputOffset()-start > int64(valueBytesMax+len(`, "ticket": ""`)+len(w.Ticket)) {
+		return b.problem(errOversized)
+	}
+	b.ceiling = min(b.decoder.InputOffset()+valueBytesMax+ticketBytesMax, bodyBytesMax)
 	return nil
 }
 

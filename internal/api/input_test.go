@@ -52,7 +52,8 @@ var badWrites = []struct {
 	{`{"id": "` + strings.Repeat("a", 129) + `", "cancel": {"booking": "a:1"}}`, 400, "id"},
 	{`{"book": {"needs": []}}`, 400, "book.needs"},
 	{`{"amend": {"booking": "a:1"}}`, 400, "amend.needs"},
-	{`{"book": {"note": "` + strings.Repeat("x", valueBytesMax) + `"}}`, 413, "book.note"},
+	{`{"book": {"note": "` + strings.Repeat("x", valueBytesMax+ticketBytesMax) + `"}}`, 413, "book.note"},
+	{`{"book": {"note": "` + strings.Repeat("x", valueBytesMax) + `"}}`, 413, "body"},
 	{`{"put_resource": {"id": "T-1", "kind": "tender", "lon": 0}}`, 400, "put_resource.lat"},
 	{`{"put_resource": {"id": "T-1", "kind": "tender", "lat": 0, "lon": 181}}`, 400, "put_resource.lon"},
 	{`{"put_resource": {"id": "T-1", "lat": 0, "lon": 0}}`, 400, "put_resource.kind"},
@@ -188,4 +189,18 @@ func FuzzBody(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestATicketDoesNotCountTowardTheSizeOfAWrite(t *testing.T) {
+	write := func(size int, ticket string) error {
+		const empty = `{"book":{"note":""}}`
+		text := `{"book":{"note":"` + strings.Repeat("x", size-len(empty)) + `"}` + ticket + `}`
+		return newBody(strings.NewReader(text)).only(new(client.Write))
+	}
+	for _, ticket := range []string{"", `, "ticket": "` + strings.Repeat("T", 48<<10) + `"`} {
+		same(t, write(valueBytesMax, ticket), nil)
+		if p, ok := write(valueBytesMax+100, ticket).(*client.Problem); !ok || p.Status != 413 {
+			t.Errorf("a larger write gets %v", p)
+		}
+	}
 }
