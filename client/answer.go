@@ -186,6 +186,7 @@ type Entry struct {
 	Outdated    []int       `json:"outdated,omitempty" doc:"The indexes of a seen's marks that count for nothing, because their replica had since answered an edit of the booking. Absent from /v1/results."`
 	Bookings    []Stated    `json:"bookings,omitempty" doc:"The bookings that the write has made or changed, as it leaves them. /v1/results has only those that have ended and keep some time."`
 	Row         string      `json:"row,omitzero" doc:"With rows=true: its effects, in a form that only an audit reads."`
+	Body        string      `json:"body,omitzero" doc:"With rows=true in the log: its write with all that its replica has added, in such a form."`
 }
 
 // A Stated is a booking as one commit leaves it.

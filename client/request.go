@@ -97,7 +97,7 @@ func OnForgotten(tell func(before time.Time)) Option {
 	return func(r *request) { r.onForgotten = tell }
 }
 
-// WithRows gives Entry.Row in the entries of Log and Results.
+// WithRows gives Entry.Row in the entries of Log and Results, and Entry.Body in those of Log.
 func WithRows() Option {
 	return func(r *request) { r.query.Set("rows", "true") }
 }

@@ -145,6 +145,17 @@ func NameOf(p client.Position) (bayou.Name, error) {
 	return bayou.Name{Stream: bayou.Stream(stream), Seq: p.Seq}, err
 }
 
+// publicBody returns the body of a record whose entry shows its write, without what would let a client make a covered ticket.
+// It has the site that a ticket's code has given it instead. The codes in an old write can't be told from the rest.
+func publicBody(r *replica.Record, e client.Entry) string {
+	if e.Write == nil || r.Request.IsOld() {
+		return ""
+	}
+	request := *r.Request
+	request.Secret, request.Shown.Code, request.Site = "", "", e.Site
+	return opaque.EncodeToString([]byte(request.Encode()))
+}
+
 // RequestOf puts an entry's write in the terms of the booking rules, as a replica did to accept it.
 func RequestOf(e client.Entry) (booking.Request, error) {
 	if e.By == nil {
@@ -202,4 +213,14 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 func RowOf(e client.Entry) (string, error) {
 	row, err := opaque.DecodeString(e.Row)
 	return string(row), err
+}
+
+// StoredRequestOf is RequestOf with all the hints that only an entry's Body has, if it has that.
+func StoredRequestOf(e client.Entry) (r booking.Request, err error) {
+	if e.Body == "" {
+		return RequestOf(e)
+	}
+	body, err := opaque.DecodeString(e.Body)
+	err = cmp.Or(err, r.Decode(string(body)))
+	return r, err
 }

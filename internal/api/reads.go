@@ -297,6 +297,7 @@ func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	for i := range records {
 		if page.Entries[i] = EntryOf(&records[i], bodies); rows {
 			page.Entries[i].Row = opaque.EncodeToString([]byte(records[i].PublicRow()))
+			page.Entries[i].Body = publicBody(&records[i], page.Entries[i])
 		}
 	}
 	if last := after + bayou.CSN(len(records)); last < rd.node.Reach().Commit {

@@ -2,7 +2,8 @@
 //
 // Replicas apply the results that the primary recorded and never run the rules on them, so a
 // primary with a fault or other rules would go unnoticed. An audit runs this program's rules
-// over the log from its start and compares, first each result and then the bookings that they leave.
+// over the log from its start and compares, first each result and then the bookings that they leave. A result
+// that no earlier release can have made is compared whole, with its notices and requests.
 // A commit for which another release had other rules is not decided again: the log gives its effects, and those are applied.
 //
 // That takes every write, and only voters keep them. /v1/results doesn't say which resource was put

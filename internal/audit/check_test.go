@@ -2,11 +2,14 @@ package audit
 
 import (
 	"encoding/base64"
+	"errors"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/schema"
 )
 
@@ -159,6 +162,36 @@ func TestACommitIsDecidedAgainOnlyByItsOwnRevisionOfTheRules(t *testing.T) {
 		}
 		if (err == nil) != c.passes || c.passes && (report.Earlier != 1 || !report.Complete()) {
 			t.Errorf("%s: got %v and %+v", c.name, err, report)
+		}
+	}
+}
+
+func TestACommitOfThisReleaseIsComparedWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		forge  func(*schema.Result)
+		level  release.Level
+		passes bool
+	}{
+		"a true row":                   {func(*schema.Result) {}, booking.MendsLevel, true},
+		"another crew":                 {func(r *schema.Result) { r.Effects[0].Crew = "other" }, booking.MendsLevel, false},
+		"which 0.4.0 may have written": {func(r *schema.Result) { r.Effects[0].Crew = "other" }, booking.AgencyLevel, true},
+	} {
+		log, primary, check, report := clash(), newChecker(), newChecker(), Report{}
+		check.rules.FirstLevel = c.level
+		var err error
+		for i := 0; i < len(log) && err == nil; i++ {
+			var row schema.Result
+			e := log[i]
+			if err := errors.Join(primary.next(e, new(Report)), row.Decode(primary.recalled[bayou.CSN(e.Commit)].result)); err != nil {
+				t.Fatal(err)
+			} else if e.Result.ID == "a:1" {
+				c.forge(&row)
+			}
+			e.Row, e.Body = base64.RawURLEncoding.EncodeToString([]byte(row.Encode())), base64.RawURLEncoding.EncodeToString([]byte(primary.recalled[bayou.CSN(e.Commit)].body))
+			err = check.next(e, &report)
+		}
+		if (err == nil) != c.passes {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -254,6 +255,25 @@ func TestCommandLineMistakes(t *testing.T) {
 	u.expect("status --token wrong", 6)
 	l.must(l.Kill("voter-1"))
 	u.expect("book D-1 now+1h", 7, "repeat the command with --id")
+}
+
+// The log's JSON doesn't say at which step a plan was refused.
+func TestAuditComparesEveryCommitWhole(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	desk := l.at("voter-1")
+	book := func(unit string) client.Step {
+		return client.Step{Book: &client.Book{Incident: "Cedar", Needs: []client.Need{{Resource: unit, Start: afternoon, End: afternoon.Add(time.Hour)}}}}
+	}
+	writes := append(fleet(), client.Write{ID: "c:1", Book: book("T-22").Book}, client.Write{ID: "c:2", Keep: new(true), Plan: []client.Alternative{
+		{If: `stands("none")`, Do: []client.Step{book("T-14")}}, {Do: []client.Step{book("T-14"), book("T-22")}},
+	}})
+	for n := range 3 {
+		writes = append(writes, client.Write{ID: fmt.Sprint("c:", n+3), Amend: &client.Amend{Booking: fmt.Sprint("c:2.", n), Note: new("call me")}})
+	}
+	for _, w := range writes {
+		l.final(desk, l.submit(desk, w).ID)
+	}
+	l.user("voter-1").expect("audit --json", 0, `"earlier":0,`)
 }
 
 func TestAuditOfATruncatedLog(t *testing.T) {
