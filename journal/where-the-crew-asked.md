@@ -65,8 +65,10 @@ The check had first taken over 200 s, since the model searched from every former
 A booking forgets the `near` of the search that filled it (place-1). After a divert, the need is sought from the incident or the unit. The primary could read the book from its log, but a camp's tentative divert and the page's *Replace* could not.
 They need the place in the booking's row, which is a new effect, and so a rules level. We left that, since a registered incident gives the same result.
 
+We looked again when level 6 was opened, and left it. As a mere attribute on such books, the place takes a missed commit from 6.85 to 7.12 bytes in the season's traffic, and from 19.9 to 23.8 on the bad day. An effect would take more, and would stop every camp of 0.4.0 at the first search with `near`. To read the book from the log would make one more result depend on [which bodies the primary has](edits-without-bodies.md).
+
 A ticket doesn't carry the place. Release 0.3.1 refuses a ticket with an attribute that it doesn't know, and a retry that gets 400 is worse. So a retry at a replica that lacks the first copy measures from where that replica has the unit.
-The next rules level should add it to the ticket.
+A rules level doesn't help, since an old replica goes on taking retries after the level is raised. One release must first ignore what it doesn't know in a ticket.
 
 The checks that read only `/v1/results` don't see the hint. Their model now allows a search from any place to which some write has sent the wanted unit. At first it allowed only former committed positions, and a benchmark of three million commits then failed on one search. It was a new write of a returning camp, which committed in the middle of that camp's backlog. By reading, it had seen a move in the backlog and then passed it, as an urgent write may.
 That left the searches for a busy unit all but unjudged. So the benchmarks take the places from `/v1/log` while the voters have it. Torture leaves out those that were sent after the write's answer, or replaced before a commit that its replica had reported.

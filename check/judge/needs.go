@@ -236,8 +236,17 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	case len(open) > 0 && shown && (status == "refused" && (cause == "unknown_booking" || withPlan) || status == "diverted" && (cause == "cancelled" || withPlan)):
 		s.unsure = s.Write == nil || last(open).unsure
 		s.ask(last(open).booking, last(open).cause)
+	case shown && status == "refused" && !isLost && (cause == "unknown_booking" || withPlan) && !s.lastSpokeOf(id):
+		s.unsure = s.Write == nil
+		s.ask(id, "not_chosen")
 	}
 	return len(open) > 0 && len(s.openWants(s.key)) == 0
+}
+
+// lastSpokeOf says whether the request's last word was about a book.
+func (s *speech) lastSpokeOf(id string) bool {
+	words := s.row(s.key).words
+	return len(words) > 0 && words[len(words)-1].request.Booking() == id
 }
 
 // onlyEarlierThan says whether the request has no want, or that of a refused book which a write's CLIENT made before it.

@@ -98,7 +98,7 @@ type Request struct {
 	timing
 	inPlan    inPlan
 	stated    string             // a book's own id, if a receipt has stated its row before the book has come
-	misjudged bool               // Book, Plan: its refusal as no_rights stands, though it has the rights by now
+	misjudged bool               // Book, Plan: it is refused as no_rights only because a replica lacks, or has lacked, the book that it names
 	meant     *schema.RequestRow // Book: its meantRequest, if it gives a number
 	stale     bool               // see compareWithSeen
 	noted     string             // Book: the write whose note it takes over; see inheritedNote

@@ -1,10 +1,9 @@
 package booking
 
 import (
-	"errors"
 	"testing"
 
-	"emberline/internal/knownbug"
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 	"emberline/internal/state/paging"
 )
@@ -24,15 +23,23 @@ func TestALateRefusalNamesTheBookingThatHasItsNumber(t *testing.T) {
 
 // To the primary, the id of a book that lies in a dark camp looks like one that a crew has guessed in order to take it.
 func TestARequestIsListedThoughTheOfficeLacksTheBookThatItNames(t *testing.T) {
-	f, id := newFire(t), "desk.by="+dispatcher.Name+":1"
-	camp := f.leave("camp")
-	camp.send(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
-	f.do("a:1", cancelOf(id), "applied")
-	f.do("a:2", wants("B200-300").numbered(id), "rejected no_rights")
-	camp.returns("rejected cancelled")
-	var symptom error
-	if listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, paging.Cursor{}, 9); len(listed) == 0 {
-		symptom = errors.New("the crew has no unit, and its request is not listed")
+	id := "desk.by=" + dispatcher.Name + ":1"
+	again := wants("B200-300").numbered(id)
+	plan := planning("s:", anyway(again))
+	for book, write := range map[string]Request{"a:2": again, plan.Steps[0].ID: plan} {
+		f := newFire(t)
+		camp := f.leave("camp")
+		camp.send(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
+		f.do("a:1", cancelOf(id), "applied")
+		f.do("a:2", write, "rejected no_rights")
+		e := f.log[bayou.CSN(f.commits)]
+		equal(t, "a retry contradicts the result", Contradicts(e.Body, e.result), false)
+		camp.returns("rejected cancelled")
+		f.unfilled(book + " ana B200-300 no_rights")
 	}
-	knownbug.Stands(t, "unfilled-5", symptom)
+
+	f := newFire(t)
+	f.rules.FirstLevel = AgencyLevel
+	f.do("a:2", again, "rejected no_rights")
+	f.unfilled()
 }

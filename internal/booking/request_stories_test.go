@@ -400,3 +400,24 @@ func TestAnAmendInARejectedPlanReplacesTheNeedOfAnotherSuchPlan(t *testing.T) {
 	camp.returns("rejected held", "rejected held")
 	f.unfilled(second.Steps[0].ID+" ana C60-120 held", first.Steps[0].ID+" ana A200-300 held")
 }
+
+func TestAnAmendOfABookThatWasRefusedWithItsPlanIsListed(t *testing.T) {
+	for _, withdrawn := range []bool{false, true} {
+		f := newFire(t)
+		f.do("a:1", wants("C10-50"), "booked C10-50")
+		camp, plan := f.leave("camp"), planning("s:", anyway(wants("A60-120"), releaseOf("a:1", 30)))
+		step := plan.Steps[0].ID
+		f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+		camp.send("p:1", plan, "0: [A60-120] [C10-30]")
+		camp.send("a:2", wants("B60-150").of(step), "booked B60-150")
+		f.rules.Tick(f.now.Time())
+		if f.pass(camp.waiting[0]); withdrawn {
+			f.do("hq:1", cancelOf(step).from(dispatcher), "applied")
+		}
+		if f.pass(camp.waiting[1]); withdrawn {
+			f.unfilled()
+		} else {
+			f.unfilled(step + " ana B60-150 not_chosen")
+		}
+	}
+}

@@ -350,7 +350,7 @@ func TestANeedIsListedInWhateverOrderItsWritesArrive(t *testing.T) {
 			camp.send("a:2", wants("B200-260").numbered(id), "rejected no_rights")
 			camp.send("a:3", wants("C200-260").numbered("hq.by="+dispatcher.Name+":2"), "rejected no_rights")
 			camp.returns("rejected no_rights", "rejected no_rights")
-			f.unfilled(id + " ana B200-260 no_rights")
+			f.unfilled(id+" ana B200-260 no_rights", "a:3 ana C200-260 no_rights")
 		},
 		"a camp lacks the booking that a plan names": func(f *fire) {
 			camp, id := f.leave("camp"), "hq.by="+dispatcher.Name+":1"
@@ -359,7 +359,7 @@ func TestANeedIsListedInWhateverOrderItsWritesArrive(t *testing.T) {
 			camp.send("p", planning("t:", anyway(wants("B200-260").numbered(id), wants("C200-260"))), "rejected no_rights")
 			camp.send("q", planning("u:", anyway(wants("C300-360").numbered("hq.by="+dispatcher.Name+":2"))), "rejected no_rights")
 			camp.returns("rejected no_rights", "rejected no_rights")
-			f.unfilled(id+" ana B200-260 no_rights", "t:2 ana C200-260 no_rights")
+			f.unfilled(id+" ana B200-260 no_rights", "t:2 ana C200-260 no_rights", "u:1 ana C300-360 no_rights")
 		},
 		"a cancelled book comes after its successor's divert": func(f *fire) {
 			camp := f.leave("camp")

@@ -67,6 +67,7 @@ type Model struct {
 	steps          []client.Entry
 	outdatedSteps  map[string]bool // those whose if_version fails on the state before their plan
 	failed         int
+	forestalls     bool // see onlyForestalls; for the write at hand
 	misjudged      bool // the plan at hand was refused as no_rights, and has the rights by now
 	inOwnHold      bool // a failure is being sought as if the plan could enter its site's holds
 	trial          *trial
@@ -145,7 +146,7 @@ func caughtUp(outcome client.Outcome, b *record) verdict {
 func (m *Model) Commit(e client.Entry) error {
 	recorded, granted := e.Result, slotsOf(e.Result.Slots)
 	defer func() { m.passed[e.Stream] = max(m.passed[e.Stream], e.Seq) }()
-	if m.steps, m.changedKeepers = nil, nil; recorded.Outcome == client.Declined {
+	if m.steps, m.changedKeepers, m.forestalls = nil, nil, false; recorded.Outcome == client.Declined {
 		return m.decline(&e)
 	}
 	id := e.Write.ID
@@ -240,6 +241,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	v, free := m.takeID(e)
 	if free {
 		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.spares(e)}
+		m.forestalls = m.onlyForestalls(authorOf(e), *e)
 		m.noteMeant(e)
 		m.compareWithSeen(e)
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)

@@ -66,10 +66,11 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 		if b := m.record(targetOf(steps[i].Write)); b.status != noBooking {
 			m.outdatedSteps[steps[i].Write.ID] = m.changed(&steps[i], b, cmp.Or(b.version, b.id))
 		}
+		m.forestalls = m.onlyForestalls(authorOf(e), steps...)
 		m.noteMeant(&steps[i])
 		m.compareWithSeen(&steps[i])
 	}
-	misjudged := e.Result.Cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRightsForSteps(authorOf(e))
+	misjudged := m.forestalls || e.Result.Cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRightsForSteps(authorOf(e))
 	v, free := m.takeID(e)
 	if free {
 		if v, chosen, err = m.choose(e, alternatives); err != nil {

@@ -33,6 +33,10 @@ func (m *Model) noteMeant(e *client.Entry) {
 		return
 	}
 	typed := booking{id: own.id, request: op.Request, labels: labels{owner: cmp.Or(op.For, by.Name), incident: op.Incident}}
+	if m.forestalls && m.isAnothersNextID(by, op.Request) {
+		own.meant, own.meant.request = typed, ""
+		return
+	}
 	defer m.inheritNote(own, op)
 	if own.meant = typed; op.Request == "" || m.wants[m.keyOf(&typed, typed.labels)].reaches(m.open) {
 		return

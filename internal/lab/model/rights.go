@@ -29,6 +29,22 @@ func (m *Model) hasRights(by client.Author, w *client.Write) bool {
 	return true
 }
 
+// onlyForestalls reports whether a write, or the steps of a plan, lack no rights but to give another's id as a request.
+func (m *Model) onlyForestalls(by client.Author, parts ...client.Entry) (forestalls bool) {
+	for _, e := range parts {
+		w := *e.Write
+		if w.Book != nil {
+			forestalls = forestalls || by.Rights == crewRights && m.isAnothersNextID(by, w.Book.Request)
+			w.Book = new(*w.Book)
+			w.Book.Request = ""
+		}
+		if w.Cancel == nil && !m.hasRights(by, &w) {
+			return false
+		}
+	}
+	return forestalls && !m.isRevoked(by)
+}
+
 func (m *Model) isAnothersNextID(by client.Author, number string) bool {
 	if !strings.Contains(number, ":") {
 		number = fold.Key(number)

@@ -92,7 +92,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	elsewhere := m.fleet.fold(meant.incident) != key.incident
 	named := cmp.Or(m.records[b.request], new(record))
 	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
-	wants := leavesWant(cause) || m.misjudged || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
+	wants := leavesWant(cause) || m.misjudged || m.forestalls && cause == "no_rights" || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
 	wants = wants && e.Write.Book.IfUnfilled == nil
 	switch w := m.wants[key]; {
 	case b.cancelled && m.isFill(e, b, w):
@@ -158,6 +158,8 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 		open && shown && (b.status == lost || b.status == refused) && (cause == unknownBooking || withPlan),
 		open && shown && b.status == diverted && (cause == cancelledCause || withPlan):
 		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
+	case shown && b.status == refused && (cause == unknownBooking || withPlan) && old.Booking != b.id:
+		m.askFor(e, b, key, listedAs(b, client.NotChosen), w.Amend.Needs)
 	}
 }
 
