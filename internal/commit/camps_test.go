@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,4 +146,15 @@ func (v *voter) SiteOf(of Voter) string {
 
 func (v *voter) Revoked(camp trust.KeyID) bool {
 	return slices.ContainsFunc(v.servers, func(s *server) bool { return s.Key == camp && s.revoked })
+}
+
+func TestStatusCountsTheConsentsOfAnOfficeWhoseNeighbourHasRebooted(t *testing.T) {
+	c := newOffices(t, []int{2, 2}, 3, 1)
+	primary := c.primary()
+	c.darken(c.servers[2])
+	each(slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v.site == primary.site }), (*voter).reboot)
+	c.run(30 * time.Second)
+	if why := primary.group.Explain(); !strings.Contains(why, "3 of the 3 camp servers, and 2 can") || !strings.Contains(why, "the links to camp-3") {
+		t.Errorf("it says: %s", why)
+	}
 }

@@ -211,9 +211,10 @@ func (g *Group) explainArbitration() string {
 	if !g.roster.Arbitrated() || !g.couldElect(inReach, nobody.Not()) {
 		return ""
 	}
-	if g.recovering() {
-		inReach = quorum.SetOf()
-	}
+	inReach = quorum.SetOf(slices.DeleteFunc(g.roster.VotersBut(missing), func(v Voter) bool {
+		r, heard := g.loss.reportOf(v)
+		return g.recovering() || v != g.self && heard && r.Joined == 0 // it has yet to recover, and takes no part
+	})...)
 	have, need := g.roster.ArbitersAmong(g.panel.Who(anyReply)), g.roster.ArbitersFor(inReach)
 	restarted := g.roster.ArbitersAmong(g.panel.Replied) - have
 	why := fmt.Sprintf(" To go on without %s takes the consent of %d of the %d camp servers, and %d can give it.", whom, need, len(g.roster.Arbiters), have)
