@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust", "internal/session"},
 	{"internal/booking"},
-	{"internal/bayou", "internal/changes"},
+	{"internal/bayou", "internal/changes", "internal/area"},
 	{"internal/state", "internal/disk", "client"},
 	{"internal/schema"},
 	{"internal/release", "internal/fold", "internal/mem", "internal/expect", "internal/knownbug", "internal/long"},

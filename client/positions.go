@@ -17,6 +17,14 @@ type Reported struct {
 	Results []Result `json:"results" doc:"Of the moves that this request has written, for the units that have gone far enough to matter to a search. A repeat has none."`
 	Unknown []string `json:"unknown,omitempty" doc:"The resources that the fleet lacks. Their positions are dropped."`
 	NoFix   []string `json:"no_fix,omitempty" doc:"Those that were reported at 0,0, as trackers do without a fix. These are dropped too."`
+
+	Dropped []Dropped `json:"dropped,omitempty" doc:"The other reports that can't be used, as for a time or a place that can't be right."`
+}
+
+// A Dropped is a tracker's report that has not been taken.
+type Dropped struct {
+	Resource string `json:"resource" doc:"Empty if the report has no valid name."`
+	Reason   string `json:"reason" doc:"For people to read."`
 }
 
 // A FleetMap is a GeoJSON FeatureCollection.
@@ -70,7 +78,7 @@ func (c *Client) ReportPositions(ctx context.Context, positions []Move, opts ...
 		if err != nil {
 			return all, err
 		}
-		all = Reported{append(all.Results, r.Results...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...)}
+		all = Reported{append(all.Results, r.Results...), append(all.Unknown, r.Unknown...), append(all.NoFix, r.NoFix...), append(all.Dropped, r.Dropped...)}
 	}
 	// A repeat of the report would have no results, so the rest of a wait is for their ids.
 	for i, r := range all.Results {

@@ -1,6 +1,6 @@
 # Trackers and maps
 
-**Decision.** A report becomes a `move` if the unit is 15 km from its recorded place and that is 10 minutes old, or 5 km and an hour. Any other stays in the memory of the replica that got it, which shows it on its map.
+**Decision.** A report becomes a `move` if the unit is 15 km from its recorded place and that is 10 minutes old, or 5 km and an hour. Any other stays in the memory of the replica that got it, which shows it on its map, and records it if no later one has come in that time.
 
 **Figure.** An hour of reports from 4,900 units is 147,000, and makes 3,300 to 4,900 commits. The target was under 5,000.
 
@@ -27,6 +27,18 @@ We first built the second row. Its test passed with 2,940 commits, because the t
 The travellers alone cost 2,800 an hour. If no unit were parked, the chosen rule would miss the target on large fires.
 
 The rule reads only the recorded place and its time, which every replica has. So a feed can move to another replica, or repeat a request, and write nothing twice.
+
+## A unit that falls silent
+
+The rule measured the time between two reports, so a tracker that slept soon after a write left its unit misplaced for good. We weighed three mends, and built only the last.
+
+| | |
+|-|-|
+| Measure the recorded place's age up to the present | A write carries its report's time, which is already some minutes old. With reports every five minutes, a traveller would be written every five and not every ten. The travellers' 2,800 commits an hour would double. |
+| Record an old report when the feed repeats it | That needs a feed that repeats. And a buffer that is sent oldest first would be written every 5 km. |
+| **Record a report once it is itself 10 minutes or an hour old** | A tracker that goes on reporting never has one so old. The test's hour makes 4,074 commits for 4,900 units. |
+
+It takes a loop that looks each second, and that writes under the feed's token after checking it again. All the reports of a feed that runs an hour late look like parked units. So the loop writes a unit at most once in 10 minutes, which bounds that case near the table's second row.
 
 ## The map's cursor
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/area"
 	"emberline/internal/exchange"
 	"emberline/internal/phrase"
 )
@@ -47,7 +48,7 @@ func (c *moveCmd) doubt(ctx context.Context, d *desk, to client.Point) error {
 	}
 	var fleet []client.Listing
 	if unit, err := d.AllowStale(func() {}).Resource(ctx, c.Resource, client.Timeout(0)); err == nil {
-		if exchange.IsUsualMove(client.Point{Lat: unit.Lat, Lon: unit.Lon}, to) {
+		if area.IsUsualMove(client.Point{Lat: unit.Lat, Lon: unit.Lon}, to) {
 			return nil
 		}
 		fleet, _, _ = d.fleet(ctx)

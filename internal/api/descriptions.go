@@ -33,7 +33,7 @@ var descriptions = map[string]string{
 	"GET /v1/warnings": "Each is about bookings that stand all the same. Without `from` the window begins now. " +
 		"A journey is taken to be a straight line between two registered incidents, at the unit's attribute `speed_kmh` or else at 100 km/h.",
 	"POST /v1/positions": "A unit is moved if it is `min_km` from its recorded place, and that is an hour old; or three times as far, and that is 10 minutes old. " +
-		"Any other report stays in this replica's memory, for its `/v1/fleet.geojson`. For the rights `track`, and for dispatchers.",
+		"Any other report stays in this replica's memory, for its `/v1/fleet.geojson`, and is recorded if it grows that old itself. A bad report is named in the answer, and stops no other. For the rights `track`, and for dispatchers.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",

@@ -54,10 +54,11 @@ func (t *tracker) getMap(c *call) (any, error) {
 	if err := t.reads.read(c, func(view state.Reader) { units = mapUnits(view, now) }); err != nil {
 		return nil, err
 	}
+	barred := t.reads.node.Barred()
 	t.mu.Lock()
 	for i := range units {
-		if s := t.latest[units[i].id]; s.at > units[i].at {
-			units[i].sighting = s
+		if r := t.latestOf(units[i].id, barred); r.outranks(units[i].sighting) {
+			units[i].sighting = r.sighting
 		}
 	}
 	changed, cursor, complete := t.drawn.redraw(units, since)
@@ -69,8 +70,9 @@ func (t *tracker) getMap(c *call) (any, error) {
 	return answer, nil
 }
 
+const unitsAtOnce = 256
+
 func mapUnits(view state.Reader, now schema.Minute) (units []mappedUnit) {
-	const unitsAtOnce = 256
 	present := schema.Window{Start: now, End: now + 1}
 	for some := view.Resources("", unitsAtOnce); len(some) > 0; some = view.Resources(some[len(some)-1].ID, unitsAtOnce) {
 		for _, r := range some {

@@ -3,9 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,8 +16,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"emberline/client"
+	"emberline/internal/area"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/schema/geo"
@@ -33,27 +37,20 @@ type tracker struct {
 	reads  *reader
 	writes *writer
 	gate   *gate
+	log    *slog.Logger
 
 	mu     sync.Mutex
-	latest map[string]sighting // by resource
+	latest map[string]report // by resource
 	drawn  drawing
 }
 
-// A sighting is where a unit was at some second since 1970, or at an unknown time if that is zero.
-type sighting struct {
-	place geo.Point
-	at    uint32
-}
-
-// mattersBeside reports whether a sighting should replace the recorded one. A short way counts only after an hour, or the units
-// that shuttle round a fire would write all day. Three times as far counts after ten minutes.
-func (s sighting) mattersBeside(recorded sighting, least uint32) bool {
-	metres, later := s.place.Vector().DistanceTo(recorded.place.Vector()).Metres(), time.Duration(int64(s.at)-int64(recorded.at))*time.Second
-	return s.place != recorded.place && (metres >= least && later >= time.Hour || metres >= 3*least && later >= 10*time.Minute)
-}
-
 const (
-	moveMetresDefault = 5000 // see mattersBeside
+	moveMetresDefault = 5000 // see report.matters
+
+	// A report that is dated further from this replica's clock can't be put in order among the true ones.
+	reportAheadMax, reportAgeMax = 5 * time.Minute, 30 * 24 * time.Hour
+
+	noFixMetres = 1000 // from 0,0
 
 	positionsBytesMax = 4 << 20
 )
@@ -76,110 +73,174 @@ func (t *tracker) routes() []route {
 	}}
 }
 
-// sightingsIn returns those of a request's body, each with the name that it gives.
-func sightingsIn(c *call, now time.Time) (names []string, seen []sighting, err error) {
-	var sent client.Positions
+// An arrival is a report that has just come, with the time that it gives. Its id is the name that it gives, until that is looked up.
+type arrival struct {
+	id string
+	sighting
+}
+
+// arrivalsIn returns the sound reports of a request's body, and names the others in the answer.
+func arrivalsIn(c *call, now time.Time, answer *client.Reported) (sound []arrival, err error) {
+	var sent struct {
+		Positions []jsontext.Value `json:"positions"`
+	}
 	body := newBody(c.r.Body)
 	body.ceiling = positionsBytesMax
 	if err = body.only(&sent); body.read > positionsBytesMax || len(sent.Positions) > client.BatchMax {
-		return nil, nil, problem(http.StatusRequestEntityTooLarge, "positions", fmt.Sprintf("holds more than %d, or %d MiB", client.BatchMax, positionsBytesMax>>20), "send them in several requests")
+		return nil, problem(http.StatusRequestEntityTooLarge, "positions", fmt.Sprintf("holds more than %d, or %d MiB", client.BatchMax, positionsBytesMax>>20), "send them in several requests")
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	} else if sent.Positions == nil {
-		return nil, nil, invalid("positions", "is missing", `send {"positions": […]}`)
+		return nil, invalid("positions", "is missing", `send {"positions": […]}`)
 	}
-	for i, report := range sent.Positions {
-		place, p := pointOf(report.Lat, report.Lon)
-		if p == nil && (report.Resource == "" || utf8.RuneCountInString(report.Resource) > booking.NameMax) {
-			p = invalid("resource", "is missing or too long", "give the unit's id")
-		} else if p == nil && strings.ContainsFunc(report.Resource, unicode.IsControl) {
-			p = invalid("resource", "has a control character", "remove it")
+	for i, text := range sent.Positions {
+		var m client.Move
+		err := json.Unmarshal(text, &m, decodeOptions)
+		place, p := pointOf(m.Lat, m.Lon)
+		if errors.Is(err, json.ErrUnknownName) { // that is the feed's mistake, and no tracker's
+			return nil, within(element("positions", i), body.problem(err))
+		} else if err != nil {
+			var named struct {
+				Resource string `json:"resource"`
+			}
+			_ = json.Unmarshal(text, &named) // failing that, it has no name
+			m.Resource, p = named.Resource, body.problem(err)
 		}
-		if p != nil {
-			return nil, nil, within(element("positions", i), p)
+		name, at := c.query.folded(idParam, m.Resource), cmp.Or(m.At, now)
+		switch {
+		case name == "" || utf8.RuneCountInString(m.Resource) > booking.NameMax || strings.ContainsFunc(name, unicode.IsControl):
+			drop(answer, "", "resource: is missing, is too long or has a control character")
+		case p != nil:
+			drop(answer, name, p.Detail)
+		case place.IsWithin(noFixMetres, geo.Point{}):
+			answer.NoFix = append(answer.NoFix, name)
+		case at.After(now.Add(reportAheadMax)) || at.Before(now.Add(-reportAgeMax)):
+			drop(answer, name, fmt.Sprintf("at: is %s, and this replica's clock says %s", at.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)))
+		default:
+			sound = append(sound, arrival{name, sighting{place, uint32(at.Unix())}})
 		}
-		names = append(names, c.query.folded(idParam, report.Resource))
-		seen = append(seen, sighting{place, uint32(max(min(cmp.Or(report.At, now).Unix(), now.Unix(), math.MaxUint32), 1))})
 	}
-	return names, seen, nil
+	return sound, nil
+}
+
+func drop(answer *client.Reported, name, reason string) {
+	answer.Dropped = append(answer.Dropped, client.Dropped{Resource: name, Reason: reason})
 }
 
 func (t *tracker) postPositions(c *call) (any, error) {
-	least := uint32(moveMetresDefault)
+	from := &reporter{bearer: c.bearer, author: t.writes.identity.Author(c.caller), least: moveMetresDefault}
 	if c.query.text(movedParam) != "" {
 		var p *client.Problem
-		if least, p = metresOf(c.query.number(movedParam)); p != nil {
+		if from.least, p = metresOf(c.query.number(movedParam)); p != nil {
 			c.query.refuse(movedParam)
 		}
 	}
-	names, seen, err := sightingsIn(c, t.reads.clock())
-	if err != nil {
+	now, answer := t.reads.clock(), new(client.Reported)
+	arrivals, err := arrivalsIn(c, now, answer)
+	if err = cmp.Or(err, c.query.err); err != nil {
 		return nil, err
 	}
-	ids, recorded, err := t.lookUp(c, names)
+	arrivals, recorded, err := t.place(c, arrivals, answer)
 	if err = cmp.Or(err, t.gate.recheck(c)); err != nil {
 		return nil, err
 	}
-	var answer client.Reported
-	latest := map[string]sighting{}
-	for i, s := range seen {
-		if ids[i] == "" {
-			answer.Unknown = append(answer.Unknown, names[i])
-		} else if s.place == (geo.Point{}) {
-			answer.NoFix = append(answer.NoFix, names[i])
-		} else if s.at >= latest[ids[i]].at {
-			latest[ids[i]] = s
-		}
-	}
-	var far []string
-	for id, s := range latest {
-		if s.mattersBeside(recorded[id], least) {
-			far = append(far, id)
-		}
-	}
-	slices.Sort(far)
-	if answer.Results, err = t.move(c, far, latest); err == nil {
-		t.note(latest)
-	}
-	return &answer, err
+	answer.Results, err = t.move(c, t.keep(arrivals, recorded, from, uint32(now.Unix())), from)
+	return answer, err
 }
 
-// lookUp returns the id of the unit that each name stands for, or "", and where those are recorded. A report is a write, so it waits behind no list.
-func (t *tracker) lookUp(c *call, names []string) (ids []string, recorded map[string]sighting, err error) {
-	if c.query.err != nil {
-		return nil, nil, c.query.err
-	}
+// place returns the reports that fit a unit of the fleet, and where those units are recorded. It names the others in the answer.
+// A report is a write, so it doesn't wait for its session. A move that the replica lacks is ordered by its time.
+func (t *tracker) place(c *call, arrivals []arrival, answer *client.Reported) (fit []arrival, recorded map[string]sighting, err error) {
 	ctx, cancel := c.patience()
 	defer cancel()
-	recorded = map[string]sighting{}
-	err = t.reads.inSession(ctx, c, func(ctx context.Context, s *session.Session) error {
-		return t.reads.node.ReadInTurns(ctx, s, c.query.view, func(view state.Reader) {
-			for len(ids) < len(names) {
-				id, twins := view.Spelling(names[len(ids)])
-				if unit, _, known := view.Resource(id); known && twins == nil {
-					recorded[id] = sighting{unit.At, view.Sighted(id)}
-				} else {
-					id = ""
-				}
-				ids = append(ids, id)
+	current := serves(t.reads.node, c.session, replica.Tentative)
+	reach, err := t.reads.node.WithinReach(c.session)
+	if err != nil {
+		return nil, nil, err
+	}
+	names := make([]string, len(arrivals))
+	for i, a := range arrivals {
+		names[i] = a.id
+	}
+	ids, recorded, err := t.lookUp(ctx, &reach, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	fleet := sync.OnceValues(func() (area.Area, error) { return t.area(ctx) })
+	for i, a := range arrivals {
+		var doubt error
+		if a.id = ids[i]; a.id == "" && (current || c.query.staleOK) {
+			answer.Unknown, c.stale = append(answer.Unknown, names[i]), !current
+			continue
+		} else if a.id == "" {
+			doubt = errors.New("this replica is behind your session, and has not heard of the unit")
+		} else if to := degreesOf(a.place); !area.IsUsualMove(degreesOf(recorded[a.id].place), to) {
+			around, err := fleet()
+			if err != nil {
+				return nil, nil, err
 			}
-		})
+			doubt = around.Doubt(to)
+		}
+		if doubt != nil {
+			drop(answer, names[i], doubt.Error())
+		} else {
+			fit = append(fit, a)
+		}
+	}
+	return fit, recorded, nil
+}
+
+func degreesOf(p geo.Point) (in client.Point) {
+	in.Lat, in.Lon = p.Degrees()
+	return in
+}
+
+// lookUp returns the id of the unit that each name stands for, or "", and where those are recorded. It waits behind no list.
+func (t *tracker) lookUp(ctx context.Context, s *session.Session, names []string) (ids []string, recorded map[string]sighting, err error) {
+	recorded = map[string]sighting{}
+	err = t.reads.node.ReadInTurns(ctx, s, replica.Tentative, func(view state.Reader) {
+		for len(ids) < len(names) {
+			id, twins := view.Spelling(names[len(ids)])
+			if unit, _, known := view.Resource(id); known && twins == nil {
+				recorded[id] = sighting{unit.At, view.Sighted(id)}
+			} else {
+				id = ""
+			}
+			ids = append(ids, id)
+		}
 	})
 	return ids, recorded, err
 }
 
-func (t *tracker) move(c *call, units []string, to map[string]sighting) ([]client.Result, error) {
-	if len(units) == 0 {
-		return nil, nil
-	}
-	writes := make([]replica.Write, len(units))
-	for i, id := range units {
-		move := &client.Move{Resource: id, At: secondOf(to[id].at)}
-		move.Lat, move.Lon = to[id].place.Degrees()
-		var p *client.Problem
-		if writes[i], p = t.writes.convert(c, &client.Write{Move: move}); p != nil {
+func (t *tracker) area(ctx context.Context) (area.Area, error) {
+	var places []client.Point
+	var last string
+	err := t.reads.node.ReadInTurns(ctx, new(session.Session), replica.Tentative, func(view state.Reader) {
+		for some := view.Resources(last, unitsAtOnce); len(some) > 0; some = view.Resources(last, unitsAtOnce) {
+			for _, r := range some {
+				places, last = append(places, degreesOf(r.At)), r.ID
+			}
+		}
+	})
+	return area.Of(places, nil), err
+}
+
+func movesOf(units map[string]sighting, from *reporter) (writes []replica.Write, err error) {
+	for _, id := range slices.Sorted(maps.Keys(units)) {
+		to := degreesOf(units[id].place)
+		request, p := requestOf(&client.Write{Move: &client.Move{Resource: id, Lat: to.Lat, Lon: to.Lon, At: secondOf(units[id].at)}}, from.author)
+		if p != nil {
 			return nil, p
 		}
+		writes = append(writes, replica.Write{Request: request})
+	}
+	return writes, nil
+}
+
+func (t *tracker) move(c *call, units map[string]sighting, from *reporter) ([]client.Result, error) {
+	writes, err := movesOf(units, from)
+	if len(writes) == 0 {
+		return nil, err
 	}
 	call := t.writes.callOf(c, writes)
 	end, err := t.writes.awaitTurn(c, call, len(writes))
@@ -188,14 +249,4 @@ func (t *tracker) move(c *call, units []string, to map[string]sighting) ([]clien
 		return nil, err
 	}
 	return t.writes.submit(c, call, nil, func(_ int, p *client.Problem) *client.Problem { return p })
-}
-
-func (t *tracker) note(seen map[string]sighting) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	maps.DeleteFunc(seen, func(id string, s sighting) bool { return s.at < t.latest[id].at })
-	if t.latest == nil {
-		t.latest = map[string]sighting{}
-	}
-	maps.Copy(t.latest, seen)
 }

@@ -87,6 +87,7 @@ func New(cfg Config) *Server {
 	s.writes = writer{node: cfg.Node, identity: cfg.Identity, tokens: s.tokens}
 	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
 	s.tracker.reads, s.tracker.writes, s.tracker.gate = &s.reads, &s.writes, &s.gate
+	s.tracker.log, s.tracker.latest = cfg.Log, map[string]report{}
 	s.events.watcher.node, s.events.status.read = cfg.Node, s.operator.status
 	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
 	s.operator = operator{node: cfg.Node, gate: &s.gate, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
@@ -162,6 +163,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	l = newLobby(netutil.LimitListener(disk.SpareDescriptors(l), connectionsMax))
 	attend(server)
 	go s.reads.keepIndexed(requests, s.Identity.Role)
+	go s.tracker.keepRecording(requests)
 	go func() {
 		if s.TLS == nil {
 			failed <- server.Serve(l)

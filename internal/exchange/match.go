@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"emberline/client"
+	"emberline/internal/area"
 	"emberline/internal/fold"
 )
 
@@ -27,7 +28,7 @@ func Match(rows []Row, fleet []client.Listing, far bool) ([]*client.Listing, err
 	}
 
 	var f findings
-	known, area := make([]*client.Listing, len(rows)), AreaOf(fleet, rows)
+	known, around := make([]*client.Listing, len(rows)), AreaOf(fleet, rows)
 	for i, row := range rows {
 		key := fold.Key(row.ID)
 		matches := byKey[key]
@@ -41,10 +42,10 @@ func Match(rows []Row, fleet []client.Listing, far bool) ([]*client.Listing, err
 				row.ID, unlisted[bareID(key)]))
 		}
 		to := client.Point{Lat: row.Lat, Lon: row.Lon}
-		if far || known[i] != nil && IsUsualMove(client.Point{Lat: known[i].Lat, Lon: known[i].Lon}, to) {
+		if far || known[i] != nil && area.IsUsualMove(client.Point{Lat: known[i].Lat, Lon: known[i].Lon}, to) {
 			continue
 		}
-		if err := area.Doubt(to); err != nil {
+		if err := around.Doubt(to); err != nil {
 			f.refuse(row.Line, fmt.Errorf("%s: %w; give --far if it is really there", row.ID, err))
 		}
 	}
@@ -60,3 +61,15 @@ func bareID(key string) string {
 }
 
 var inThousands = regexp.MustCompile(`^\d{1,3}([,. ]\d{3})+$`)
+
+// AreaOf returns the area of the units that are known or, if none has a position, of those that a file lists.
+func AreaOf(known []client.Listing, listed []Row) area.Area {
+	var places, added []client.Point
+	for _, r := range known {
+		places = append(places, client.Point{Lat: r.Lat, Lon: r.Lon})
+	}
+	for _, r := range listed {
+		added = append(added, client.Point{Lat: r.Resource.Lat, Lon: r.Resource.Lon})
+	}
+	return area.Of(places, added)
+}

@@ -1,4 +1,5 @@
-package exchange
+// Package area tells the positions that can hardly be meant, whether they are typed, imported or reported by a tracker.
+package area
 
 import (
 	"errors"
@@ -12,30 +13,23 @@ import (
 // farKM is more than a unit travels between two reports, and less than a lost sign moves one in most of the world.
 const farKM = 2000
 
-// An Area is where a fleet works. It tells positions that can hardly be meant.
+// An Area is where a fleet works.
 type Area struct {
 	middle client.Point
 	units  []client.Point // none if the fleet is new
 }
 
-// AreaOf returns the area of the units that are known or, if none has a position, of those that a file lists.
-func AreaOf(known []client.Listing, listed []Row) (a Area) {
+// Of returns the area of the units that are known or, if none has a position, of those that are to be added.
+func Of(known, added []client.Point) (a Area) {
+	placed := func(points []client.Point) []client.Point {
+		return slices.DeleteFunc(slices.Clone(points), func(p client.Point) bool { return p == client.Point{} })
+	}
+	if a.units = placed(known); len(a.units) > 0 {
+		added = known
+	}
 	var lats, lons []float64
-	add := func(r client.Resource) (placed bool) {
-		if placed = r.Lat != 0 || r.Lon != 0; placed {
-			lats, lons = append(lats, r.Lat), append(lons, r.Lon)
-		}
-		return placed
-	}
-	for _, r := range known {
-		if add(r.Resource) {
-			a.units = append(a.units, client.Point{Lat: r.Lat, Lon: r.Lon})
-		}
-	}
-	if a.units == nil {
-		for _, r := range listed {
-			add(r.Resource)
-		}
+	for _, p := range placed(added) {
+		lats, lons = append(lats, p.Lat), append(lons, p.Lon)
 	}
 	if lats != nil {
 		slices.Sort(lats)
@@ -67,7 +61,7 @@ func (a Area) Doubt(p client.Point) error {
 			return fmt.Errorf("%s most of the fleet, and may be a slip for %v,%v", far, meant.Lat, meant.Lon)
 		}
 	}
-	if a.units != nil && !slices.ContainsFunc(a.units, func(unit client.Point) bool { return within(farKM, unit, p) }) {
+	if len(a.units) > 0 && !slices.ContainsFunc(a.units, func(unit client.Point) bool { return within(farKM, unit, p) }) {
 		return fmt.Errorf("%s every unit of the fleet", far)
 	}
 	return nil
