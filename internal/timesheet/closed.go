@@ -45,6 +45,9 @@ func (b *record) reaches(m minute) bool {
 // keep puts the closed lines of a unit in place of those that the whole log gives for that time. The season may have been billed,
 // so what the later commits say of it can only mark its lines, and list others.
 func (c closedTime) keep(unit string, whole []line) (lines []line) {
+	if c.before == dawn {
+		return whole
+	}
 	closed := map[*record][]line{}
 	for _, l := range c.lines[unit] {
 		closed[l.booking] = append(closed[l.booking], l)

@@ -50,9 +50,12 @@ func withFirstAnswersDated(said []word) []word {
 func (s *story) untilHeard(said []word) []word {
 	words := slices.Clone(said)
 	for i, w := range said {
+		if !w.waited {
+			continue
+		}
 		heard := never
 		for _, later := range said[i+1:] {
-			if at := minuteOf(later.made); w.waited && later.acknowledges && at >= w.committed {
+			if at := minuteOf(later.made); later.acknowledges && at >= w.committed {
 				heard = min(heard, at)
 			}
 		}

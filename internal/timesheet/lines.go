@@ -107,7 +107,7 @@ func (s story) claims(now minute) (lines []line) {
 					add(name, unit, "")
 				}
 			}
-			for _, unit := range slices.Concat(versions...) {
+			for _, unit := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(versions...)))) {
 				add(name, unit, s.markOf(name, unit, m))
 			}
 		}
@@ -196,7 +196,11 @@ func (t *Sheet) compareBookingsOfRequests(byUnit map[string][]line) {
 	for unit, lines := range byUnit {
 		var compared []line
 		for _, l := range lines {
-			compared = append(compared, l.beside(byNumber[t.numberOf(l.booking)])...)
+			if others := byNumber[t.numberOf(l.booking)]; len(others) > 1 {
+				compared = append(compared, l.beside(others)...)
+			} else {
+				compared = append(compared, l)
+			}
 		}
 		byUnit[unit] = compared
 	}
@@ -214,9 +218,12 @@ func (l line) beside(sameNumber []line) []line {
 	var both, instead []slot
 	for _, o := range sameNumber {
 		a, b := l.booking, o.booking
+		if !l.isPaid() || a == b || o.end <= l.start || l.end <= o.start {
+			continue
+		}
 		sameRequest := fold.Same(l.labels[incident], o.labels[incident]) || fold.Same(a.booked[incident], b.booked[incident]) || strings.Contains(a.asked+b.asked, ":")
 		switch {
-		case !l.isPaid() || a == b || !sameRequest || !l.waits && !o.waits:
+		case !sameRequest || !l.waits && !o.waits:
 		case !l.waits && !l.told && o.told && l.labels[owner] == o.labels[owner] && !a.made.Before(b.made) && !b.wasShown(l.slot):
 			instead = append(instead, o.slot)
 		default:

@@ -134,8 +134,10 @@ func (t *Sheet) partsOf(entry *client.Entry) []client.Entry {
 	if r.Outcome == client.Rejected && !r.IDFree || r.Outcome == client.Applied && entry.Write != nil && len(entry.Write.Plan) > 1 {
 		t.fates[r.ID] = r
 	}
-	parts, first := entry.Parts(), *entry
-	if first.Result = t.fates[r.ID]; r.Outcome == client.Duplicate && first.Result.Outcome != "" {
+	parts := entry.Parts()
+	if fate, ok := t.fates[r.ID]; ok && r.Outcome == client.Duplicate {
+		first := *entry
+		first.Result = fate
 		for i, part := range first.Parts() {
 			if part.Result.Outcome == client.Rejected {
 				parts[i].Result = part.Result
@@ -169,10 +171,12 @@ func wordOf(e *client.Entry) word {
 // madeAt is never later than the commit, whatever the accepting replica's clock said.
 func madeAt(e *client.Entry) time.Time {
 	made := cmp.Or(e.MadeAt, e.AcceptedAt, e.CommittedAt)
-	for _, part := range e.Parts() {
-		// The ticket of a release has the minute of its making as that of its answer.
-		if s := part.Shown; s != nil && part.Write != nil && part.Write.Release != nil && !s.At.IsZero() && minuteOf(s.At) != minuteOf(made) {
-			made = cmp.Or(e.MadeAt, s.At)
+	if e.Write != nil && (e.Write.Release != nil || e.Write.Plan != nil) && e.MadeAt.IsZero() {
+		for _, part := range e.Parts() {
+			// The ticket of a release has the minute of its making as that of its answer.
+			if s := part.Shown; s != nil && part.Write.Release != nil && !s.At.IsZero() && minuteOf(s.At) != minuteOf(made) {
+				made = s.At
+			}
 		}
 	}
 	return slices.MinFunc([]time.Time{made, e.CommittedAt}, time.Time.Compare)
