@@ -46,11 +46,15 @@ func withFirstAnswersDated(said []word) []word {
 }
 
 // untilHeard lets a word go on waiting past its commit, until the next acknowledgement or the next sign that its site is in touch.
-// Its write may have left on a stick or a laptop, with no answer coming back. Only a late acknowledgement suggests that.
+// Its write may have left on a stick or a laptop, with no answer coming back. Only a late acknowledgement suggests that,
+// and it matters only to a crew that has been at that site.
 func (s *story) untilHeard(said []word) []word {
 	words := slices.Clone(said)
 	for i, w := range said {
-		if !w.waited {
+		crewWasThere := func(o word) bool {
+			return !o.dispatcher && o.by == o.to && o.site == w.site && minuteOf(o.answered) < w.committed
+		}
+		if !w.waited || !slices.ContainsFunc(said, crewWasThere) {
 			continue
 		}
 		heard := never

@@ -140,7 +140,10 @@ func TestAWordHoldsUntilItsResultCanHaveComeBack(t *testing.T) {
 		"the crew acknowledges it late":     {[]logged{carried, heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
 		"a write that waited is no sign":    {[]logged{carried, neighbour(10, 15), heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
 		"its site was in touch before that": {[]logged{carried, neighbour(10, 10), heard}, "Cedar A6-8, Cedar A8-10 in_doubt, Cedar B8-10 held_unseen, Cedar A10-15 shown_then_lost, Cedar B10-15 in_doubt, Cedar B15-18"},
-		"it never does":                     {[]logged{carried}, "Cedar A6-8, Cedar A8-18 shown_then_lost, Cedar B8-18 in_doubt"},
+		"it has never been at that site": {[]logged{
+			{Write: client.Write{Book: &client.Book{For: "e41", Incident: "Cedar"}}, by: "hq", site: "ridge", made: 1, committed: 8, shown: "A6-18", holds: "B8-18"}, heard,
+		}, "Cedar A6-8, Cedar A8-15 shown_then_lost, Cedar B8-15 in_doubt, Cedar B15-18"},
+		"it never does": {[]logged{carried}, "Cedar A6-8, Cedar A8-18 shown_then_lost, Cedar B8-18 in_doubt"},
 	})
 }
 
@@ -188,6 +191,10 @@ func TestWhatTheStoriesWithMishapsHaveShown(t *testing.T) {
 			Write: client.Write{Book: &client.Book{Incident: "Cedar", Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
 			made:  1, committed: 20, answer: client.Pending, outcome: client.Rejected,
 		}}, "Cedar A6-9 shown_then_lost, Cedar B6-9 shown_then_lost"},
+		"a fallback is no sure unit": {[]logged{{Write: book, made: 1, shown: "A6-9 B6-9", holds: "A6-9 B6-9"}, {
+			Write: client.Write{Amend: &client.Amend{Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
+			made:  2, committed: 20, answer: client.Pending, outcome: client.Rejected,
+		}}, "Cedar A6-9 in_doubt, Cedar B6-9 in_doubt"},
 		"the crew may have read a carried loss at the office": {[]logged{
 			{Write: book, made: 1, committed: 8, shown: "A6-18", outcome: client.Rejected}, {Write: seen, made: 15},
 		}, "Cedar A6-8, Cedar A8-15 in_doubt"},

@@ -218,7 +218,7 @@ func (t *Sheet) takeAnswers(e *client.Entry, conditional bool) {
 		if conditional && result.Outcome == client.Rejected {
 			w.countFrom = never // its crew can't act on it without an answer
 		}
-		b.takePending(w, append(askedFor(needs, result), uncut(result.Slots, needs)...), result)
+		b.takePending(w, needs, result)
 	default:
 		b.add(w.givingNothing(shown.Outcome))
 	}
@@ -228,7 +228,7 @@ func (t *Sheet) takeAnswers(e *client.Entry, conditional bool) {
 	} else if e.Answered != nil {
 		b.add(again.givingNothing(e.Answered.Outcome))
 		if again.countFrom = never; e.Answered.Outcome == client.Pending && !w.granted { // the crew may never have heard the refusal
-			b.add(again.giving(askedFor(needs, result), false))
+			b.takePending(again, needs, result)
 		}
 	}
 }
@@ -238,17 +238,23 @@ func wasAwaited(e *client.Entry) bool {
 	return e.CommittedAt.Sub(e.AcceptedAt) < time.Duration(e.WaitSeconds)*time.Second && e.WaitSeconds > 0
 }
 
-// askedFor returns the slots that some needs ask for by name. Unless a result says which they came to, that includes their fallbacks.
-func askedFor(needs []client.Need, result client.Result) (slots []client.Slot) {
+// listAsked lists what a write without an answer has asked for. Unless it has taken effect, its named fallbacks are another possibility.
+func (b *record) listAsked(w word, needs []client.Need, result client.Result) {
+	var first, others []client.Slot
 	for _, n := range needs {
-		slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
+		first = append(first, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
 		for _, f := range n.Else {
 			if !isSuccess(result.Outcome) {
-				slots = append(slots, client.Slot{Resource: f.Resource, Start: n.Start, End: n.End})
+				others = append(others, client.Slot{Resource: f.Resource, Start: n.Start, End: n.End})
 			}
 		}
 	}
-	return slices.DeleteFunc(slots, func(s client.Slot) bool { return s.Resource == "" })
+	w.countFrom = never
+	for _, slots := range [][]client.Slot{append(first, uncut(result.Slots, needs)...), others} {
+		if slots = slices.DeleteFunc(slots, func(s client.Slot) bool { return s.Resource == "" }); len(slots) > 0 {
+			b.add(w.giving(slots, false))
+		}
+	}
 }
 
 // uncut returns, at their full length, the slots of some needs that a late commit has cut short. A tentative result may have had all that time.
@@ -262,15 +268,13 @@ func uncut(granted []client.Slot, needs []client.Need) (slots []client.Slot) {
 }
 
 // takePending records a write that its replica could not decide. Unless the crew acknowledges a change, nobody knows what it did then.
-func (b *record) takePending(w word, asked []client.Slot, result client.Result) {
+func (b *record) takePending(w word, needs []client.Need, result client.Result) {
 	if result.Outcome == client.Rejected {
 		w.refused = w.committed
 	}
 	listed := w
 	listed.countFrom = never
-	if len(asked) > 0 {
-		b.add(listed.giving(asked, false))
-	}
+	b.listAsked(w, needs, result)
 	switch took := isSuccess(result.Outcome); {
 	case w.stops: // a crew needs no answer to stop work
 		b.add(w.giving(nil, true))

@@ -115,7 +115,11 @@ func (r *record) judgePaid(t int, report func(Kind, line)) {
 			report(Overpaid, p.line)
 		}
 		paidAlready := count(paid[:i], func(q row) bool { return q.holder == p.holder })
-		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || most > 0 && paidAlready >= most {
+		// A correction that comes after the archive can leave a booking fewer units than are paid. Those are reported above.
+		corrected := slices.ContainsFunc(r.events, func(e *event) bool {
+			return e.rewrites() && e.booking() == p.booking && r.comesTooLate(e, PaidTwice, t)
+		})
+		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || most > 0 && paidAlready >= most && !corrected {
 			report(PaidTwice, p.line)
 		}
 	}

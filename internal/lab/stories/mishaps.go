@@ -178,6 +178,10 @@ func (s *story) resendDestroyed(ctx context.Context) error {
 		if e.at != creek || e.hour == s.hour || s.fire.weather.arrival(creek, e.hour) < s.hour {
 			continue
 		}
+		if e.by != thiefName && !e.byDispatcher() { // the crew knows that what it had there is gone, and means to look again
+			p := s.person(e.by)
+			p.doubts = append(p.doubts, e.booking())
+		}
 		e.destroyed, e.acknowledged = true, false
 		if e.by == thiefName || e.lost || e.answer.Ticket == "" || slices.Contains(resent, e.original()) {
 			continue
@@ -188,9 +192,7 @@ func (s *story) resendDestroyed(ctx context.Context) error {
 		if err := s.send(ctx, p, again, false); err != nil {
 			return err
 		}
-		if p.at = at; p != s.dispatcher {
-			p.doubts = append(p.doubts, e.booking()) // several answers at once are no one word to go by
-		}
+		p.at = at
 	}
 	return nil
 }
