@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
 
@@ -22,6 +23,10 @@ func atOnceAndAcrossAnOutage(t *testing.T, play func(r race)) {
 		r := newRig(t, oneOffice)
 		play(race{r, false, r.newFront(dispatcher, office)})
 	})
+	t.Run("at once, at level 5", func(t *testing.T) {
+		r := newRig(t, cluster.Spec{Voters: 1, Level: 5})
+		play(race{r, false, r.newFront(dispatcher, office)})
+	})
 	t.Run("across an outage", func(t *testing.T) {
 		r := newRig(t, oneCamp)
 		play(race{r, true, r.newFront(dispatcher, engineLaptop)})
@@ -31,7 +36,7 @@ func atOnceAndAcrossAnOutage(t *testing.T, play func(r race)) {
 func (r race) open(view string) tab {
 	b := r.openPrepared(r.front.link, `{
 		const read = fetch;
-		fetch = (url, options) => read(url, options).then((answer) => (window.frozen && /v1\/(offers|incidents)/.test(url) ? new Promise(() => {}) : answer));
+		fetch = (url, options) => read(url, options).then((answer) => (window.frozen && /v1\/offers/.test(url) ? new Promise(() => {}) : answer));
 	}`)
 	b.sees("#rows", "T-14")
 	b.sees("#banner", "Connected")
@@ -39,7 +44,7 @@ func (r race) open(view string) tab {
 	return b
 }
 
-// meanwhile commits some writes at the office, which the page's lists don't come to show.
+// meanwhile commits some writes at the office, which the page's offers don't come to show.
 func (r race) meanwhile(b tab, user string, writes ...client.Write) {
 	if r.dark {
 		r.ok(r.lab.Cut(cutCamp))
@@ -49,6 +54,8 @@ func (r race) meanwhile(b tab, user string, writes ...client.Write) {
 	r.write(user, office, writes...)
 }
 
+const sayings = "#done, #answers, #trouble, #booking-problem"
+
 // ends waits for the page's first answer, and then for the end of any outage.
 func (r race) ends(b tab, atOnce, inTheDark string) {
 	r.t.Helper()
@@ -56,7 +63,7 @@ func (r race) ends(b tab, atOnce, inTheDark string) {
 		b.sees("#done", inTheDark)
 		r.ok(r.lab.Heal(cutCamp))
 	} else {
-		b.sees("#done, #answers", atOnce)
+		b.sees(sayings, atOnce)
 	}
 }
 
@@ -99,8 +106,8 @@ func TestChooseFillsNoRequestThatHasBeenWithdrawn(t *testing.T) {
 		dispatch.enter("#needs [name=resource]", "T-31")
 		r.meanwhile(dispatch, engine, client.Write{Cancel: &client.Cancel{Booking: withdrawn}})
 		dispatch.send()
-		r.ends(dispatch, "did not work", "^Saved")
-		dispatch.sees("#answers", "did not work.*The request had been withdrawn or changed")
+		r.ends(dispatch, ".", "^Saved")
+		dispatch.sees(sayings, "The request had been withdrawn or changed")
 		r.expectUnits(engine)
 	})
 }
@@ -134,8 +141,8 @@ func TestHalfOfADoubleEndsOnlyWhileTheOtherStands(t *testing.T) {
 				dispatch.sees("dialog", "has T-14")
 				r.meanwhile(dispatch, dispatcher, end(other))
 				dispatch.press("Yes, cancel it")
-				r.ends(dispatch, "did not work", "^Saved")
-				dispatch.sees("#answers", "did not work.*One of the request’s bookings had been changed or ended")
+				r.ends(dispatch, ".", "^Saved")
+				dispatch.sees(sayings, "One of the request’s bookings had been changed or ended")
 				if b := must(r.at[office].Booking(r.t.Context(), one)); b.Status != client.Active {
 					r.t.Errorf("the last unit is %+v", b)
 				}
@@ -179,12 +186,13 @@ func TestAnIncidentsFormSendsOnlyWhatWasChanged(t *testing.T) {
 		dispatch.press("Save")
 		dispatch.sees("dialog .problem", "^Give the place as")
 		dispatch.enter("dialog [name=place]", "44.5, -121")
-		r.meanwhile(dispatch, dispatcher, put("Pine", 44, 1), put("Cedar", 45, 3))
+		r.meanwhile(dispatch, dispatcher, put("Pine", 44, 1))
 		dispatch.press("Save")
 		dispatch.sees("#done", "^Saved: changing Pine")
 		dispatch.seesNo("dialog", "")
 		dispatch.pressOn("Cedar", "edit")
 		dispatch.pick("dialog [name=priority]", "2")
+		r.write(dispatcher, office, put("Cedar", 45, 3))
 		dispatch.press("Save")
 		r.ends(dispatch, "^Saved: changing Cedar", "^Saved: changing Cedar")
 		dispatch.awaitEmptyOutbox()

@@ -18,8 +18,6 @@ let mostLeft = 0; // since catching up began; 0 if it has ended
 let answering = true;
 
 export const isAnswering = () => answering;
-// ifChecked returns a field that says what the user saw of other rows. A cluster refuses those below rules level 6.
-export const ifChecked = (field) => (status?.level >= 6 ? field : undefined);
 export const isCatchingUp = () => mostLeft > 0;
 
 const updates = (n) => count(n, 'update'); // a crew doesn't know the word “write”

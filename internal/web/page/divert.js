@@ -1,10 +1,11 @@
 // Diverting: who would lose what, shown before anything is done.
 import { find, get, getAll, timeline } from './api.js';
 import { badge } from './badge.js';
-import { ifChecked, status } from './banner.js';
+import { status } from './banner.js';
 import { ask } from './dialog.js';
 import { toCome } from './difference.js';
 import { h } from './dom.js';
+import { ifChecked } from './level5.js';
 import { unreached } from './reach.js';
 import { restOf } from './swap.js';
 import { user } from './user.js';

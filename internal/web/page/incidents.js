@@ -2,10 +2,10 @@
 // The register of incidents: where each is, and how it ranks. Below it are the units that can't get from one to the next in time.
 /** @import { Incident, Warnings } from 'api' */
 import { badge } from './badge.js';
-import { ifChecked } from './banner.js';
 import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest, table } from './dom.js';
 import { incidentNamed, loadIncidents, placeNamed } from './fleet.js';
+import { ifChecked, latestOf } from './level5.js';
 import { attempt, perform } from './notices.js';
 import { user } from './user.js';
 import { readWarnings, warningList } from './warnings.js';
@@ -24,8 +24,10 @@ function edit(old) {
     const [{ lat, lon }, priority] = [placeNamed(fields.place.value), Number(fields.priority.value)];
     const unchanged = old ? [lat === old.lat && lon === old.lon && 'position', priority === (old.priority ?? 0) && 'priority'].filter(Boolean) : [];
     if (unchanged.length === 2) return;
-    const leave = unchanged.length ? ifChecked(unchanged) : undefined;
-    const result = await attempt({ put_incident: { name, lat, lon, priority }, leave }, { about: `${old ? 'changing' : 'registering'} ${name}` });
+    const now = old && await latestOf(old);
+    if (old && !now) throw new Error(`${name} has been taken out of the register.`);
+    const left = unchanged.includes('position') ? { lat: now?.lat, lon: now?.lon } : unchanged.length > 0 && { priority: now?.priority };
+    const result = await attempt({ put_incident: { name, lat, lon, priority, ...left }, leave: left ? ifChecked(unchanged) : undefined }, { about: `${old ? 'changing' : 'registering'} ${name}` });
     if (result?.outcome === 'rejected') throw new Error(`That did not work: ${result.reason}.`);
   });
 }

@@ -78,15 +78,15 @@ export async function takeAll(offers, progress) {
   return results;
 }
 
-/** @type {(results: Result[]) => string} */
-export function takenWords(results) {
+/** @type {(results: Result[], passedOver: number) => string} */
+export function takenWords(results, passedOver) {
   /** @type {(test: (result: Result) => boolean) => number} */
   const those = (test) => results.filter(test).length;
   const booked = those(({ outcome }) => outcome === 'booked');
   const others = [
     [those(({ outcome, cause }) => outcome === 'booked' && Boolean(cause)), 'got the next nearest unit, since the one on offer had gone'],
     [those(({ cause }) => cause === 'filled'), 'had been filled meanwhile'],
-    [those(({ cause }) => cause === 'changed'), 'had been withdrawn or changed meanwhile, and got no unit'],
+    [those(({ cause }) => cause === 'changed') + passedOver, 'had been withdrawn or changed meanwhile, and got no unit'],
     [those(({ outcome, cause }) => outcome === 'rejected' && cause !== 'filled' && cause !== 'changed'), 'could not be filled after all'],
     [those(({ outcome }) => outcome === 'pending'), 'have no answer yet'],
   ].filter(([n]) => n).map(([n, what]) => ` ${n.toLocaleString()} ${what}.`);

@@ -4,7 +4,7 @@
 //   windows   those whose dates may be mistyped
 //   held      what the booking that it amends holds; see holding.js
 //   refused   the last book that the same form was refused
-//   wanted    the needs of the request that it fills
+//   wanted    the needs of the request that it fills, and `unfilled` its row if it comes from that list
 //   asked     true once a question has been shown
 //   diverts   true if it is to displace whatever is in its way
 import { ownClashes, stepsOf } from './asked.js';
@@ -15,10 +15,11 @@ import { agreeOnLosers } from './divert.js';
 import { fleet } from './fleet.js';
 import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
+import { stillListed } from './level5.js';
 import { addAll, entries, flush, noteAsked, orphans, redo, tell, vet } from './outbox.js';
 import { radioWords } from './reach.js';
 import { rebook } from './rebook.js';
-import { asSlot, needWords } from './story.js';
+import { STALE_FILL, asSlot, needWords } from './story.js';
 import { swapWith } from './swap.js';
 import { putBack } from './unit.js';
 import { meant } from './window.js';
@@ -47,7 +48,7 @@ function standsInFor(needs, wanted) {
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
-  const [{ write, place, checking: { windows, held, refused, wanted, diverts } }] = made;
+  const [{ write, place, checking: { windows, held, refused, wanted, unfilled, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
   if (held) {
@@ -55,6 +56,7 @@ async function agreed(made) {
     return spared && [spared];
   }
   if (wanted && !await standsInFor(write.book.needs, wanted)) return null;
+  if (unfilled && !(await stillListed([unfilled])).length) throw new Error(STALE_FILL);
   const answer = refused && await askIfAnotherTry(refused);
   if (refused && !answer) return null;
   if (answer === IN_ITS_PLACE) write.book.request = refused.request;

@@ -139,6 +139,7 @@ const UNDECIDED = 'This machine is catching up, and can’t say yet what has bec
 const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
 
 export const STALE_FILL = 'The request had been withdrawn or changed meanwhile.';
+export const STALE_DOUBLE = 'One of the request’s bookings had been changed or ended meanwhile. Look at them again.';
 
 // wasStale reports whether a change is the loss of a fill, whose request was no longer as its author saw it.
 export const wasStale = ({ kind, cause }) => kind === 'lost' && cause === 'changed';
@@ -220,7 +221,7 @@ function whyRefused(write, result) {
   const { amend, book } = write.plan?.[0].do[0] ?? write;
   if (write.move && result.cause === 'superseded') return 'A later report of where it is stands.';
   if (result.cause === 'changed' && (write.book || write.put_incident)) return write.book ? STALE_FILL : 'It had been taken out of the register.';
-  if (result.cause === 'changed' && (write.cancel ?? write.release)?.if_versions) return 'One of the request’s bookings had been changed or ended meanwhile. Look at them again.';
+  if (result.cause === 'changed' && (write.cancel ?? write.release)?.if_versions) return STALE_DOUBLE;
   if (result.cause === 'held' && write.book?.divert) return 'What is in its way was no longer as you were shown it, so nothing was diverted. The request is under “Unfilled”.';
   if (result.cause !== 'out_of_service' || !((amend ?? book)?.needs?.length > 1) || !result.reason) return why(result);
   return told(sentence(result.reason.replace(/^.*need \d+: /, '')), amend && 'A booking can’t be changed so that it keeps a unit for such hours, so give all of those to another.');

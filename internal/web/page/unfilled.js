@@ -11,11 +11,12 @@ import { $, busy, button, excuse, fill, h, laterFocus, latest, say, table } from
 import { doublesList, heldWords } from './doubles.js';
 import { book } from './form.js';
 import { historyButton } from './history.js';
+import { stillListed } from './level5.js';
 import { hasPart, meet } from './names.js';
 import { clearDone, perform } from './notices.js';
 import { diversionWords, offerWords, takeAll, takeLabel, takenWords } from './offers.js';
 import { radioWords } from './reach.js';
-import { needWords, whyNot } from './story.js';
+import { STALE_FILL, needWords, whyNot } from './story.js';
 import { restOf } from './swap.js';
 import { settings, user } from './user.js';
 import { count, crewOf, dotted, fold, incidentWords, isOver, span } from './words.js';
@@ -59,7 +60,10 @@ async function load() {
 }
 
 /** @param {Offer} offer */
-const take = (offer) => perform({ book: offer.book }, { urgent: offer.urgent, about: `booking ${needWords(offer.units)}, for ${crewOf(offer)}` });
+async function take(offer) {
+  if (!(await stillListed([offer])).length) throw new Error(STALE_FILL);
+  await perform({ book: offer.book }, { urgent: offer.urgent, about: `booking ${needWords(offer.units)}, for ${crewOf(offer)}` });
+}
 
 /**
  * divert first shows who would lose, as things stand now.
@@ -75,12 +79,13 @@ async function divert(offer) {
  * choose opens the form with the offer, or else with what was asked for.
  * @param {Offer} offer
  */
-function choose({ needs, booking, book: offered, request, crew, incident, note, owner }) {
+function choose(offer) {
+  const { needs, book: offered, request, crew, incident, note, owner } = offer;
   const slots = (offered?.needs ?? needs).filter((need) => !isOver(need)).map((need) => {
     const [{ start, end }, first] = [restOf({ ...need, resource: '' }), need.else?.[0]];
     return need.resource ? { resource: need.resource, start, end } : { search: { ...first, within_km: Math.max(first?.within_km ?? 0, reachKM()) }, start, end };
   });
-  book(slots, { request, wanted: needs, listedAs: booking, crew, incident, note, for: owner === user.name ? undefined : owner });
+  book(slots, { request, wanted: needs, unfilled: offer, crew, incident, note, for: owner === user.name ? undefined : owner });
 }
 
 /** @param {Offer} request */
@@ -97,7 +102,9 @@ async function apply(offers) {
   applying = true;
   clearDone();
   try {
-    say($('#done'), takenWords(await takeAll(offers, (done) => say($('#apply'), `Booking… ${done} of ${offers.length}`))));
+    const listed = await stillListed(offers);
+    const results = await takeAll(listed, (done) => say($('#apply'), `Booking… ${done} of ${listed.length}`));
+    say($('#done'), takenWords(results, offers.length - listed.length));
   } finally {
     applying = false;
     await refreshUnfilled();
