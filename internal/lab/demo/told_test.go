@@ -4,6 +4,7 @@ package demo
 
 import (
 	"testing"
+	"time"
 
 	"github.com/go-rod/rod/lib/input"
 
@@ -296,4 +297,26 @@ func TestAHandoverNamesAFormerCrewAndAWithdrawal(t *testing.T) {
 	dispatch := r.open(dispatcher, office)
 	dispatch.press("Handover")
 	dispatch.sees("#handover-list", `Reassigned T-42[^]*from Engine 41 \(e41\) to Hotshots 7 \(h7\)[^]*from Cedar to Pine[^]*R-1\s+Withdrew the request`)
+}
+
+func TestASearchSaysWhyItStartsLateAndNearbyStartsFromTheCrewsUnit(t *testing.T) {
+	r, now := newRig(t, oneOffice), time.Now().UTC().Truncate(time.Hour)
+	crew := r.open(engine, office).on(phoneScreen)
+	crew.fillIn("T-41", "Engine 41")
+	if !crew.sees(".fallbacks select", "").MustEval(`function () {
+		const [text, style] = [document.createElement('canvas').getContext('2d'), getComputedStyle(this)];
+		text.font = style.font;
+		return text.measureText(this.selectedOptions[0].text).width + 2 * parseFloat(style.fontSize) <= this.clientWidth;
+	}`).Bool() {
+		t.Error("a phone cuts the fallback's words short")
+	}
+	crew.sees("#needs [name=kind]", "").MustSelect("any tender")
+	crew.enter("#needs [name=place]", "T-41")
+	crew.pickWindow("#needs", now.Add(-3*time.Hour), now.Add(6*time.Hour))
+	crew.send()
+	crew.sees("#answers", "You got T-41 .*only the time that is still to come")
+	crew.sees("#mine .card.final", "T-41")
+	crew.on(laptopScreen).press("Nearby")
+	crew.sees("#free", "free")
+	crew.expectValue("#map-form [name=place]", "T-41")
 }

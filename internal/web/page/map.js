@@ -1,9 +1,9 @@
 // What is free nearby, drawn by distance and bearing from a place. It needs no tiles.
 import { freeUnits, knownTags } from './capable.js';
 import { $, button, fill, h, latest, svg } from './dom.js';
-import { matching, namesIn, offset, placeNamed } from './fleet.js';
+import { incidentNamed, matching, namesIn, offset, placeNamed } from './fleet.js';
 import { book } from './form.js';
-import { settings, user } from './user.js';
+import { cache, settings, user } from './user.js';
 import { isUntouched, readWindow, setWindow } from './window.js';
 import { attributeWords, distance, dotted, moment, nextShift } from './words.js';
 
@@ -16,11 +16,17 @@ const LETTER = { width: 3.8, height: 7 };
 const form = $('#map-form');
 const fields = form.elements;
 
+let placeTyped = false; // a place that was only guessed must not become that of the booking form
+
+// usualPlace is the last that the user gave, or else the incident or the unit that the user works with, or else any unit.
+const usualPlace = () => settings.get('place') ?? incidentNamed(settings.get('words')?.incident)?.name ??
+  cache.get('bookings')?.bookings[0]?.slots[0].resource ?? matching('', fields.kind.value)[0]?.id ?? '';
+
 async function load() {
-  if (document.activeElement !== fields.place) fields.place.value ||= settings.get('place', matching('', fields.kind.value)[0]?.id ?? '');
+  if (document.activeElement !== fields.place) fields.place.value ||= usualPlace();
   if (!form.checkValidity()) throw new Error('Fill in the fields above.');
   const centre = placeNamed(fields.place.value);
-  settings.set('place', fields.place.value);
+  if (placeTyped) settings.set('place', fields.place.value);
   const window = readWindow(fields);
   const km = Number(fields.km.value);
   const search = { kind: fields.kind.value, ...centre, within_km: km, ...window, where: fields.where.value.trim(), view: fields.view.value };
@@ -73,7 +79,7 @@ function draw(answer) {
     h('td', {}, user.books && button('Book', () => book([{ resource: unit.id, ...window }]), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
   fill($('#chart'), version, chart(answer));
   fill($('#free'), version,
-    h('h3', {}, free.length ? `${more ? 'Over ' : ''}${free.length} free, nearest first` : 'Nothing is free. Try further away.'),
+    h('h3', {}, free.length ? `${more ? 'Over ' : ''}${free.length} free, nearest first` : 'Nothing is free. Try further away, or fewer hours: a unit is also left out if it would pass a duty limit.'),
     h('table', {}, h('tbody', {}, free.slice(0, LISTED_MAX).map(line))));
 }
 
@@ -86,5 +92,8 @@ export const refreshMap = latest(load, draw, fail);
 
 setWindow(fields, nextShift());
 addEventListener('hashchange', () => isUntouched(fields) && setWindow(fields, nextShift()));
-form.oninput = refreshMap;
+form.oninput = ({ target }) => {
+  placeTyped ||= target === fields.place;
+  refreshMap();
+};
 form.onsubmit = (event) => event.preventDefault();

@@ -252,7 +252,8 @@ function outcomeNews({ write, about, replaces, untold }, result) {
   }
   if (!missed.length) return told(queued);
   const instead = replacements([...without(result.slots, got), ...got], [...without(result.slots, got), ...missed]) || slotsWords(got);
-  return told(`You asked for ${named(missed.map(asSlot), needs)}.`, why(result), `You got ${instead}.`, queued);
+  const cut = write.book && missed.some((need) => Date.parse(need.start) < Date.now() && got.some((slot) => overlap(slot, need) && Date.parse(slot.start) > Date.parse(need.start)));
+  return told(`You asked for ${named(missed.map(asSlot), needs)}.`, why(result), `You got ${instead}.`, cut && 'A search or a fallback gets only the time that is still to come.', queued);
 }
 
 // savedWords says what was asked for, and what the booking holds if that is something else.
