@@ -3,11 +3,13 @@ package demo
 // These tests hold an edit on the page to what the booking will have when the edit commits, though the page can't see that yet.
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 )
 
 func tenderAndHelicopter(fallbacks ...client.Fallback) client.Write {
@@ -155,4 +157,20 @@ func TestTimeThatPassesAltersNoRowOfAReplacement(t *testing.T) {
 	if got := unitsAt(r.bookingsOf(engine)[0], shift.Add(6*time.Hour)); !slices.Equal(got, []string{"H-4", "T-34"}) {
 		t.Errorf("the crew has %v", got)
 	}
+}
+
+func TestReplaceKeepsAFallbackThatAnotherDeviceHasGiven(t *testing.T) {
+	r := newRig(t, oneCamp)
+	crew := r.open(engine, engineLaptop)
+	r.ok(r.lab.Cut(cutCamp))
+	r.write(engine, engineLaptop, booking("Engine 41", "", "H-4", hour(6), hour(18), client.Fallback{Resource: "H-1"}))
+	r.write(hotshots, office, booking("Hotshots 7", "", "H-4", hour(7), hour(8)))
+	crew.replaceInTheDark()
+	r.ok(r.lab.Heal(cutCamp))
+	crew.sees("#mine .card.final", "H-5")
+	var symptom error
+	if got := unitsAt(r.bookingsOf(engine)[0], hour(6)); !slices.Equal(got, []string{"H-1"}) {
+		symptom = fmt.Errorf("the morning has %v, and not the book's fallback", got)
+	}
+	knownbug.Stands(t, "page-1", symptom)
 }

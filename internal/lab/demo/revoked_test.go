@@ -1,10 +1,12 @@
 package demo
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -44,11 +46,19 @@ func TestSitesSaysThatALostVoterIsRevoked(t *testing.T) {
 	admin := r.client("admin", office)
 	voters := must(admin.Voters(t.Context())).Voters
 	key := voters[slices.IndexFunc(voters, func(v client.Voter) bool { return v.Name == lost })].Key
+	site := must(r.lab.Replica(lost)).Site
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Sites")
+	dispatch.sees("#site-table tr", "^"+site+`\s+In touch`)
 	must(admin.RemoveVoter(t.Context(), lost))
 	r.ok(r.lab.Kill(lost))
 	r.write("admin", office, client.Write{Revoke: &client.Revoke{Replica: key}})
-	dispatch := r.open(dispatcher, office)
-	dispatch.press("Sites")
 	dispatch.sees("#site-table tr", lost+".*Revoked")
 	dispatch.seesNo("#site-table tr", lost+".*!")
+
+	var symptom error
+	if slices.ContainsFunc(must(admin.Status(t.Context())).Sites, func(s client.Site) bool { return s.Site == site }) {
+		symptom = fmt.Errorf("%s is still among the sites", site)
+	}
+	knownbug.Stands(t, "page-2", symptom)
 }
