@@ -46,6 +46,9 @@ func (c *importCmd) importFleet(ctx context.Context, d *desk, file exchange.File
 		}
 	}
 	e.tell()
+	if status, err := d.Status(ctx); err == nil && status.OutOfTouchS > 0 && sum.Unchanged > 0 {
+		fmt.Fprintln(os.Stderr, "This replica is out of touch. A cell that is the same here is not written, so a change that was made to it elsewhere stands.")
+	}
 	line := fmt.Sprintf("All %d resources are already as the file has them.", sum.Resources)
 	if len(e.writes) > 0 {
 		if sum.Last, err = c.send(ctx, d, e.writes); err != nil {

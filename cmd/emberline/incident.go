@@ -76,6 +76,8 @@ func (c *incidentPutCmd) Run(ctx context.Context, h home) error {
 			if c.Place == "" {
 				left[0] = "position"
 			}
+		} else if c.Place == "" || c.Priority == nil {
+			_, _ = d.AllowStale(warnStale).Incidents(ctx, client.Timeout(0)) // only to warn that the other field may be an old one
 		}
 		put := &client.PutIncident{Name: c.Incident, Lat: old.Lat, Lon: old.Lon, Priority: *cmp.Or(c.Priority, &old.Priority)}
 		if c.Place != "" {

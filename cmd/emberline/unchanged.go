@@ -29,7 +29,7 @@ func (d *desk) divert(ctx context.Context, book *client.Book, names []string) er
 		id, version, versioned := strings.Cut(name, versionMark)
 		if book.Divert = append(book.Divert, id); !versioned {
 			continue
-		} else if b, err := d.peek(ctx, id); err == nil && !d.repeats && b.Status == client.Active && b.Version != version {
+		} else if b, err := d.current.Booking(ctx, id, client.Timeout(0)); err == nil && !d.repeats && b.Status == client.Active && b.Version != version {
 			return exitError{exitRejected, fmt.Errorf("nothing was diverted: %s has changed since that was suggested; look at it again", id)}
 		}
 		versions[id] = version

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/handover"
+	"emberline/internal/knownbug"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -108,6 +110,27 @@ func TestAHandoverNamesWithdrawalsAndFormerLabels(t *testing.T) {
 		{"a:1", "booked", nil, nil, nil}, {"a:2", "refused", nil, nil, nil}, {"a:2", "withdrawn", nil, nil, nil},
 		{"a:1", "amended", nil, "", "Cedar"}, {"a:1", "cancelled", nil, nil, nil},
 	})
+}
+
+func TestACampsHandoverHasOverridesAndKeepsToItsLimit(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office, overriding := c.voter(node.Config{}), book("a:1", "T-1", 1, 2)
+	overriding.Book.Override = "lives at risk"
+	office.commit(overriding)
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	must(office.At(camp.url).Booking(ctx, "a:1", client.Timeout(time.Minute)))
+	office.stop()
+	must(camp.SubmitBatch(ctx, []client.Write{book("b:1", "T-2", 1, 2), book("b:2", "T-2", 2, 3), book("b:3", "T-2", 3, 4)}))
+	all := must(client.Collect(camp.HistorySince(ctx, time.Unix(1, 0), client.HistoryFilter{})))
+	var lacking, long error
+	if all[0].Override == "" {
+		lacking = fmt.Errorf("%s has no override", all[0].Booking)
+	}
+	knownbug.Stands(t, "handover-1", lacking)
+	if items := strings.Count(camp.raw("GET /v1/history?since=2000-01-01T00:00:00Z&limit=2", "").text, `"what"`); items > 2 {
+		long = fmt.Errorf("a page of 2 has %d items", items)
+	}
+	knownbug.Stands(t, "handover-2", long)
 }
 
 // A midReturn has no log yet, and some writes in its view.

@@ -110,7 +110,12 @@ func TestADarkCampClaimsNoMoreThanItKnows(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	office.expect("cancel hq:1 --wait", 0)
 	office.expect("import fleet.csv --wait", 0)
-	camp.expect("import fleet.csv --wait --timeout 1s", 4)
+	eventually(t, func() error { // once it has noticed
+		if output, err := camp.command("import fleet.csv --wait").CombinedOutput(); err != nil || !strings.Contains(string(output), "out of touch") {
+			return fmt.Errorf("%v: %s", err, output)
+		}
+		return nil
+	})
 
 	atCamp := " --url " + l.replica(campServer).URL
 	camp.expect("book T-14"+thatDay+l.through("voter-1", losingAnswersToWrites)+atCamp, 0, "pending")
@@ -122,6 +127,8 @@ func TestADarkCampClaimsNoMoreThanItKnows(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	camp.expect("import shifts.csv --wait", 0)
+	office.expect("show D-1", 0, `-121.0000 +in `)
+	camp.expect("import fleet.csv --wait", 0, "Imported 1 ")
 	office.expect("show D-1", 0, "OUT")
 }
 

@@ -43,7 +43,7 @@ func (l *lab) through(name string, handle func(w http.ResponseWriter, r *http.Re
 }
 
 func losingAnswersToWrites(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-	if r.Method == http.MethodPost {
+	if r.Method == http.MethodPost && r.URL.Path != "/v1/dry-run" { // which is no write
 		replica.ServeHTTP(httptest.NewRecorder(), r)
 		panic(http.ErrAbortHandler)
 	}
