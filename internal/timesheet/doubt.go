@@ -38,8 +38,8 @@ func (s *story) versions(name string, m minute) (versions [][]string) {
 		if w.committed <= settled {
 			continue
 		}
-		if first < 0 && w.books && !w.granted && w.by == name && w.to == name && minuteOf(w.answered) <= m {
-			versions = append(versions, nil) // it may never have heard that its own book was granted
+		if first < 0 && w.books && !w.granted && w.to == name && (w.by == name || w.waited) && minuteOf(w.answered) <= m {
+			versions = append(versions, nil) // it may never have heard that the book was granted
 		}
 		if !w.speaks(theSlots, name, m) {
 			continue
@@ -77,14 +77,14 @@ func (s *story) wordsSince(first int, name string) iter.Seq[*word] {
 	}
 }
 
-// passesBy reports whether a row has stood only for a moment, or only while its author's next write was waiting at the same site.
+// passesBy reports whether its author's next write has replaced a row at once, or was already waiting at the same site.
 // The words then say what that author went by.
 func (s *story) passesBy(i int) bool {
 	if i+1 == len(s.rows) {
 		return false
 	}
 	r, next := s.rows[i], s.rows[i+1]
-	return minuteOf(next.committed) <= minuteOf(r.committed) || next.by == r.by && next.site == r.site && next.made.Before(r.committed)
+	return next.by == r.by && (minuteOf(next.committed) <= minuteOf(r.committed) || next.site == r.site && next.made.Before(r.committed))
 }
 
 // mayDiffer reports whether a crew may have gone by another crew or incident in a minute than the sheet has. Rule 9.

@@ -198,12 +198,16 @@ func (s *story) hear(w word) {
 		w.from, w.committed = now, now // it says nothing that the rows don't
 	}
 	var doubts []word
+	for _, label := range []aspect{crew, incident} {
+		if w.gives.has(owner) && !w.gives.has(label) && !w.corrects {
+			doubts = append(doubts, s.otherLabels(w, label)...)
+		}
+	}
 	if heir := w.labels[owner]; w.gives.has(owner) && heir != w.to {
 		// A handover leaves one crew with nothing, and tells the other what the first had.
 		for _, label := range []aspect{crew, incident} {
 			if !w.gives.has(label) && !w.corrects {
 				w.set(label, s.viewOf(w).labels[label])
-				doubts = append(doubts, s.otherLabels(w, label)...)
 			}
 		}
 		left := w
@@ -230,7 +234,7 @@ func (s *story) otherLabels(handover word, label aspect) (listed []word) {
 		}
 	}
 	for _, d := range s.words {
-		if d.countFrom == never && d.gives.has(label) && d.site == handover.site && now < d.committed {
+		if d.countFrom == never && d.gives.has(label) && d.site == handover.site && inTouch < d.committed {
 			list(d.labels)
 		}
 	}
@@ -253,16 +257,13 @@ func (v view) awaits(name string, slots []slot) bool {
 // on top of the last row that had committed when the first of them began to wait.
 func (s *story) viewOf(w word) view {
 	now := minuteOf(w.answered)
-	inTouch, dark, waiting := dawn, now, []word(nil)
+	dark, waiting := now, []word(nil)
+	inTouch, _ := s.signsAround(w.site, now+1)
 	if w.committed <= now {
 		inTouch = never
 	}
 	for _, d := range s.words {
-		switch {
-		case d.site != w.site || d.countFrom == never:
-		case d.committed <= now:
-			inTouch = max(inTouch, d.committed)
-		case minuteOf(d.answered) <= now:
+		if d.site == w.site && d.countFrom != never && minuteOf(d.answered) <= now && now < d.committed {
 			dark, waiting = min(dark, minuteOf(d.answered)), append(waiting, d)
 		}
 	}

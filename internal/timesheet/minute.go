@@ -99,7 +99,7 @@ func (s *story) unitsBy(w *word, name string, m minute) []string {
 func (s *story) holds(w *word, a aspect, m minute) bool {
 	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
 		news := r.labels[owner] == w.to || r.changes.has(owner)
-		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.made.After(w.made) && minuteOf(r.committed) <= m
+		return news && r.changes.has(a) && (r.by != w.by || w.final <= m) && r.by != w.to && r.made.After(w.made) && minuteOf(r.committed) <= m
 	}))
 }
 

@@ -191,6 +191,22 @@ func TestWhatTheStoriesWithMishapsHaveShown(t *testing.T) {
 			Write: client.Write{Book: &client.Book{Incident: "Cedar", Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
 			made:  1, committed: 20, answer: client.Pending, outcome: client.Rejected,
 		}}, "Cedar A6-9 shown_then_lost, Cedar B6-9 shown_then_lost"},
+		"a crew may have read its own fallback before dispatch changed that": {[]logged{
+			{Write: book, made: 1, committed: 8, shown: "A6-18", holds: "B8-18"}, {Write: amend, by: "hq", made: 8, shown: "C8-18", holds: "C8-18"},
+		}, "Cedar A6-8, Cedar A8-18 shown_then_lost, Cedar B8-18 taken_unseen, Cedar C8-18 in_doubt"},
+		"a dispatcher's later commit ends her own carried word": {[]logged{
+			booked, {Write: moveTo("Pine"), by: "hq", site: "camp", made: 7, committed: 8, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(7)},
+			{Write: moveTo("Oak"), by: "hq", made: 10, shown: "A6-18", holds: "A6-18", incident: "Oak", labelsFrom: oClock(10)}, {Write: seen, shown: "A6-18", made: 15},
+		}, "Cedar A6-7, Oak A10-15 in_doubt, Oak A15-18, Pine A7-10 in_doubt"},
+		"a handover's retry in the dark may show the old incident": {[]logged{
+			booked, {Write: moveTo("Pine"), site: "office", made: 7, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(7)},
+			{Write: withID("hq:1", handTo("h7")), by: "hq", made: 9, shown: "A6-18", holds: "A6-18", incident: "Pine", owner: "h7", labelsFrom: oClock(9)},
+			{Write: withID("hq:1", handTo("h7")), by: "hq", site: "camp", retry: true, made: 9, committed: 20, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-7, Pine A7-9, Pine A9-18 taken_unseen, Pine A9-18 h7 in_doubt"},
+		"a carried write doesn't show that its camp has heard of a handover": {[]logged{
+			{Write: book, made: 1, committed: 11, shown: "A6-18", holds: "A6-18"}, {Write: handTo("h7"), by: "hq", made: 11, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(11)},
+			{Write: amend, by: "hq", site: "camp", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Rejected},
+		}, "Cedar A6-11, Cedar A11-18 taken_unseen, Cedar A11-12 h7, Cedar A12-18 h7 in_doubt, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
 		"a fallback is no sure unit": {[]logged{{Write: book, made: 1, shown: "A6-9 B6-9", holds: "A6-9 B6-9"}, {
 			Write: client.Write{Amend: &client.Amend{Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
 			made:  2, committed: 20, answer: client.Pending, outcome: client.Rejected,
