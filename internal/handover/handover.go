@@ -361,18 +361,18 @@ func withdraws(res *schema.Result) bool {
 	})
 }
 
-// askedIn returns the first choices that a refusal has left unfilled. A fill whose request had changed leaves none, but
-// counts if its crew had been given slots.
-func askedIn(res *schema.Result) []schema.Slot {
+// askedIn returns the first choices that a refusal has left unfilled. A fill leaves its request as it is, so for one
+// that is lost it returns the slots that its crew had been given.
+func askedIn(res *schema.Result) (lost []schema.Slot) {
 	for i := range res.Effects {
 		switch e := &res.Effects[i]; {
 		case e.Kind == schema.PutShortage:
 			return e.Shortage.Asked
 		case e.Kind == schema.PutRequest && len(e.RequestRow.Asked) > 0:
 			return e.RequestRow.Asked
-		case e.Kind == schema.PutNotice && res.Cause == schema.CauseChanged:
-			return e.Notice.Was(nil)
+		case e.Kind == schema.PutNotice && (res.Cause == schema.CauseChanged || res.Cause == schema.CauseFilled || res.Cause.AboutSlots()):
+			lost = e.Notice.Was(nil)
 		}
 	}
-	return nil
+	return lost
 }

@@ -82,6 +82,14 @@ func TestAFillBooksNoRequestThatHasBeenWithdrawn(t *testing.T) {
 	}
 }
 
+func TestAHandoverListsAFillThatWasLost(t *testing.T) {
+	staleRead{
+		setUp:     func(office, _ user) string { leaveE7Unfilled(office); return "fill E-7 T-22" },
+		meanwhile: "book T-22" + thatDay + "--wait", code: 3, says: "T-22 is held",
+		after: []string{"history --since 1h --incident Cedar"}, told: `dana +refused +nothing +nothing, and asked for T-22 .* held\n`,
+	}.run(t)
+}
+
 func TestASuggestedDivertTakesNoMoreThanItShowed(t *testing.T) {
 	staleRead{
 		setUp: func(office, desk user) string {
