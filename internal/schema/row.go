@@ -96,6 +96,9 @@ func (in *RowReader) Failed() bool { return in.failed }
 // Offset returns how many bytes have been read.
 func (in *RowReader) Offset() int { return in.at }
 
+// Seek goes on from an offset within the row.
+func (in *RowReader) Seek(offset int) { in.at = offset }
+
 // Span returns the bytes between two offsets.
 func (in *RowReader) Span(from, to int) string { return in.row[from:to] }
 

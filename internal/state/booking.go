@@ -30,15 +30,22 @@ func (v *view) checkRow(c *change, e *schema.Effect) error {
 	return v.checkFree(c, e)
 }
 
-// checkFree returns an error if one of a booking's new slots overlaps another booking's, or an earlier one of its own.
 func (v *view) checkFree(c *change, e *schema.Effect) error {
-	for i, g := range c.grants {
-		clashes := func(o fleet.Slot) bool { return o.Resource == g.Resource && o.Overlaps(g.Window) }
-		if v.rows.claimant(g.Resource, g.Window, c.booking) != ids.None || slices.ContainsFunc(c.grants[:i], clashes) {
-			return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
-		}
+	if i := v.firstTaken(c.booking, c.grants); i >= 0 {
+		return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, c.grants[i].Start, c.grants[i].End)
 	}
 	return nil
+}
+
+// firstTaken returns the first of a booking's new slots that overlaps another booking's or an earlier one of its own, or -1.
+func (v *view) firstTaken(k ids.Key, grants []fleet.Slot) int {
+	for i, g := range grants {
+		clashes := func(o fleet.Slot) bool { return o.Resource == g.Resource && o.Overlaps(g.Window) }
+		if v.rows.claimant(g.Resource, g.Window, k) != ids.None || slices.ContainsFunc(grants[:i], clashes) {
+			return i
+		}
+	}
+	return -1
 }
 
 // putBooking carries out a PutBooking. A row that has not changed matters only to a replica that has

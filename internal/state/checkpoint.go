@@ -18,7 +18,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 161
+const checkpointVersion = 160
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 

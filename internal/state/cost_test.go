@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"emberline/internal/schema"
 	"emberline/internal/schema/numbered"
 	"emberline/internal/state"
+	"emberline/internal/state/paging"
 	"emberline/internal/state/spill"
 )
 
@@ -169,17 +171,17 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 		mix   string
 		lines int // sessions gather many while commits lag
 	}
-	for l, most := range map[load]struct{ spelledOut, allocations, allocated, kept float64 }{
-		{"usual", 40}:  {0.001, 0.44, 690, 178},
-		{"usual", 1}:   {0.001, 0.15, 80, 15.5},
-		{"bad-day", 1}: {0.001, 0.23, 170, 78.3},
+	for l, most := range map[load]struct{ spelledOut, longWay, allocations, allocated, kept float64 }{
+		{"usual", 40}:  {0.001, 0.15, 0.44, 690, 178},
+		{"usual", 1}:   {0.001, 0.15, 0.15, 80, 15.5},
+		{"bad-day", 1}: {0.001, 0.15, 0.23, 170, 78.3},
 	} {
 		h := newHistory(t, l.mix, l.lines, commits)
 		h.mustHave(l.lines, schema.PutNotice, schema.PutShortage, schema.PutResource)
 		blocks, tables := h.numbered(), state.New()
 		tables.SetSpilling(spill.Policy{File: &roomySpillFile{make([]byte, 0, 400*commits)}})
 		follow(t, tables, blocks[:warmUp])
-		head, spelledOut, before := tables.Head(), tables.SpelledOut(), memoryNow()
+		head, spelledOut, shortCuts, before := tables.Head(), tables.SpelledOut(), tables.ShortCuts(), memoryNow()
 		follow(t, tables, blocks[warmUp:])
 		after := memoryNow()
 		expect := func(what string, total uint64, most float64) {
@@ -188,6 +190,7 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 			}
 		}
 		expect("results that were read from their text", tables.SpelledOut()-spelledOut, most.spelledOut)
+		expect("commits that missed the short cut", tables.Head()-head-(tables.ShortCuts()-shortCuts), most.longWay)
 		if !long.Sweeps() {
 			continue // the race detector changes what is allocated
 		}
@@ -195,6 +198,42 @@ func TestTheCostOfACommitDoesNotRise(t *testing.T) {
 		expect("bytes allocated", after.TotalAlloc-before.TotalAlloc, most.allocated)
 		expect("bytes kept", after.HeapAlloc-before.HeapAlloc, most.kept)
 		runtime.KeepAlive(blocks)
+	}
+}
+
+func TestTheShortCutLeavesTheSameTables(t *testing.T) {
+	for mix, lines := range map[string]int{"usual": 5, "bad-day": 1} {
+		t.Run(mix, func(t *testing.T) {
+			t.Parallel()
+			h, short, general := newHistory(t, mix, lines, 40_000), state.New(), state.New()
+			general.TakeTheLongWay()
+			portray := func(s *state.Tables) (all []any) {
+				follow(t, s, h.numbered())
+				for _, e := range h.entries {
+					row, _ := s.Row(e.ID)
+					q := s.Request(e.ID, row.Labels)
+					all = append(all, []any{row, s.Notice(e.ID, "lab"), s.TakenBy(e.ID), q.Shortage, append([]schema.KeptWord(nil), q.Words...)})
+				}
+				all = append(all, s.Sum(), s.History(h.entries[len(h.entries)/2].ID), s.Changes(state.Filter{Window: schema.Window{End: schema.MinuteMax}}, 0, paging.Cursor{}, 500).Changes)
+				archive := schema.Result{Outcome: schema.Applied, Effects: []schema.Effect{{Kind: schema.Archive, Before: 1}}}
+				if err := s.Apply(s.Head()+1, 98, 1, "archive", archive.Encode()); err != nil {
+					t.Fatal(err)
+				}
+				for _, row := range s.Condense() { // it has the orders, the reaches and the wants
+					all = append(all, string(row))
+				}
+				return all
+			}
+			got, want := portray(short), portray(general)
+			if len(got) != len(want) || short.ShortCuts() < short.Head()/2 || general.ShortCuts() > 0 {
+				t.Fatalf("%d and %d things, after %d and %d short cuts", len(got), len(want), short.ShortCuts(), general.ShortCuts())
+			}
+			for i := range got {
+				if !reflect.DeepEqual(got[i], want[i]) {
+					t.Fatalf("got %+v, want %+v", got[i], want[i])
+				}
+			}
+		})
 	}
 }
 

@@ -54,11 +54,11 @@ func (f *follower) prepare(from int) {
 	for _, s := range f.places {
 		f.calendars[s.Resource].FetchBounds(&f.ahead)
 	}
-	f.ahead.Send()
+	f.ahead.Load()
 	for _, s := range f.places {
 		f.calendars[s.Resource].Prepare(&f.ahead, s.Start)
 	}
-	f.ahead.Send()
+	f.ahead.Load()
 }
 
 func (f *follower) sortSteps(commits []numbered.Commit) {
@@ -67,6 +67,7 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 	for i := range commits {
 		c, s := &commits[i], b.step(uint8(i))
 		s.Commit, s.usual, s.own, forms[i%preparedMax] = c, !c.Has(numbered.FormWhole), ids.None, c.Form
+		prefetch.Start(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
 	}
 	with := func(form byte) (set stepSet) {
 		const each, gather = 0x0101010101010101, 0x0102040810204080
@@ -81,7 +82,7 @@ func (f *follower) sortSteps(commits []numbered.Commit) {
 	slots := f.from.Slots()[b.firstSlot : last.FirstSlot+uint32(last.Slots)]
 	b.grants = mem.Resize(b.grants, len(slots))
 	for i, s := range slots {
-		b.grants[i] = fleet.Slot{Window: s.Window, Resource: f.meanings.resources[s.Resource] - 1, Choice: s.Choice}
+		b.grants[i] = fleet.Slot{Window: s.Window, Resource: f.meanings.resources[s.Resource].number - 1, Choice: s.Choice}
 	}
 }
 
@@ -101,7 +102,7 @@ func (f *follower) fetchNames() {
 		s := f.step(i)
 		idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, true)
 	}
-	q.Send()
+	q.Load()
 }
 
 func (f *follower) fetchPages() {
@@ -113,7 +114,7 @@ func (f *follower) fetchPages() {
 	for i := range f.looseEdits.all {
 		f.ledger.FetchPage(q, idTable.FetchPackedText(q, f.step(i).bookHash))
 	}
-	q.Send()
+	q.Load()
 }
 
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
@@ -147,7 +148,7 @@ func (f *follower) findKeys() {
 		}
 		last = f.steps[i].own
 	}
-	q.Send()
+	q.Load()
 }
 
 // findSlots goes on from the edited bookings' rows to the first slots that they will release.
@@ -167,7 +168,7 @@ func (f *follower) findSlots() {
 	for _, s := range b.places {
 		f.fetchResource(q, s.Resource)
 	}
-	q.Send()
+	q.Load()
 }
 
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.

@@ -14,7 +14,7 @@ func (f *follower) readChange(s *followStep, commit uint64) bool {
 	c.Outcome, c.Cause, c.Need, c.By, c.At = s.Outcome, s.Cause, s.Flags%schema.ResultGiven, f.by(s), s.At
 	c.Position, c.Given, c.commit, c.key = schema.Position{Stream: f.from.Dictionary().Stream(s.Stream), Seq: s.Seq}, schema.Credentials{}, commit, s.own
 	if s.Flags&schema.ResultGiven != 0 {
-		c.Given = f.credentials(s.Given)
+		c.Given = f.names.sources.At(f.source(s)).Credentials
 	}
 	c.clientNoted = s.Has(numbered.FormCounted) && f.meanings.clients[s.Client].noted
 	f.ids = f.from.AppendIDOf(f.ids[:0], s.Commit)

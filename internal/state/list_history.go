@@ -12,7 +12,12 @@ import (
 // A booking's record has only the commit of its book. For its history, the tables list the booking and the commit
 // of every other write that is about it.
 
-// noteEdits lists all the bookings that a result names.
+func (t *Tables) noteEdit(booking ids.Key, commit uint64) {
+	t.writes.Key(booking)
+	t.edits.Append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), commit<<32|uint64(booking)), t.ledger.Policy)
+}
+
+// noteEdits is noteEdit for all the bookings that a result names.
 func (v *view) noteEdits(c *change) {
 	t, committed := v.rows.(*Tables)
 	if !committed {
@@ -20,9 +25,7 @@ func (v *view) noteEdits(c *change) {
 	}
 	note := func(id string) {
 		if id != "" {
-			booking := t.names.ids.Intern(id)
-			t.writes.Key(booking)
-			t.edits.Append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), c.commit<<32|uint64(booking)), t.ledger.Policy)
+			t.noteEdit(t.names.ids.Intern(id), c.commit)
 		}
 	}
 	last := c.Booking()

@@ -358,14 +358,18 @@ func (v *view) spanFor(k ids.Key, n *schema.Notice, now []schema.Slot) schema.Wi
 // noticeSpan returns the time that a change is about. It starts with the slots that the change shows, and lasts
 // as long as any that the owner may count on.
 func noticeSpan(n *schema.Notice, now []schema.Slot) schema.Window {
-	shown, asked := around(n.Was(now)).Joined(around(now)), around(n.Asked)
+	return changeSpan(around(n.Was(now)).Joined(around(now)), around(n.Asked), len(n.Answers), n.Lasts())
+}
+
+// changeSpan is given the windows around the slots that a change shows and around those that were asked for.
+func changeSpan(shown, asked schema.Window, answers int, lasts schema.Minute) schema.Window {
 	if shown.End == 0 {
 		shown = asked
 	}
-	if asked.End != 0 && len(n.Answers) > 1 { // only the last request is known
+	if asked.End != 0 && answers > 1 { // only the last request is known
 		shown.Start = 0
 	}
-	if shown.End = max(shown.End, n.Lasts()); shown.End == 0 {
+	if shown.End = max(shown.End, lasts); shown.End == 0 {
 		shown.End = schema.MinuteMax
 	}
 	return shown

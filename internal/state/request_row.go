@@ -22,10 +22,8 @@ func appendRowName(b []byte, number string, l schema.Labels) []byte {
 // homeOf returns the key among whose extras a request's row is, or could be put, or else None. Most requests have the id of
 // their only book for a number, and their row lies with that book's record, so that it goes to the spill file with it.
 func (v *view) homeOf(number string, l schema.Labels) ids.Key {
-	if v.names.numbered {
-		if k := v.findNamed(mem.Frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(ledger.Needs, k) != "" {
-			return k
-		}
+	if k := v.namedHome(number, l); k != ids.None {
+		return k
 	}
 	k, r := v.find(schema.NumberKey(number))
 	if !r.HasRow() || v.rows.extra(ledger.Requests, k) != "" {
@@ -38,6 +36,16 @@ func (v *view) homeOf(number string, l schema.Labels) ids.Key {
 		return ids.None
 	}
 	return k
+}
+
+// namedHome returns the key that a request's row has to itself, or None.
+func (v *view) namedHome(number string, l schema.Labels) ids.Key {
+	if v.names.numbered {
+		if k := v.findNamed(mem.Frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(ledger.Needs, k) != "" {
+			return k
+		}
+	}
+	return ids.None
 }
 
 // Request implements Reader.
@@ -53,7 +61,12 @@ func (v *view) readRequest(home ids.Key, q *schema.RequestRow) {
 		in := schema.ReadRow(strings.Clone(stored))
 		q.Labels, q.Setter = v.names.owners.Labels(names.Owner(in.Uint32())), in.Text()
 		booking := in.Uint32()
-		if in.RequestValue(q); booking != 0 {
+		if strings.HasPrefix(in.Rest(), packedWord) {
+			v.readFirstShortage(&in, q)
+		} else {
+			in.RequestValue(q)
+		}
+		if booking != 0 {
 			q.Booking = v.names.ids.ID(ids.Key(booking - 1))
 		}
 	}
@@ -144,4 +157,29 @@ func (v *view) locate(w *schema.Shortage, attributes string) {
 		}
 		v.spare.searches, w.Searches = searches, mem.Frozen(searches)
 	}
+}
+
+// appendFirstShortage appends what hearShortage would store for a request that has no row yet, and the id of its booking for a number. Most cancels
+// have such a one, and it is seldom read. So the row has any word as a packed edit, and not as an entry for each line.
+func appendFirstShortage(b []byte, booking ids.Key, labels names.Owner, word []byte, w *schema.Shortage) []byte {
+	const noSetter, notMoved, noWords, noOthers = 0, 0, 0, 0
+	if b = schema.AppendUint32(append(schema.AppendUint32(b, uint32(labels)), noSetter), uint32(booking)+1); len(word) > 0 {
+		b = append(append(b, packedWord...), word...)
+	} else {
+		b = append(b, notMoved, noWords)
+	}
+	return w.Append(append(b, noOthers))
+}
+
+// packedWord comes before a packed edit. It reads as a row that has not moved, with a count of words that no row has.
+const packedWord = "\x00\xff"
+
+// readFirstShortage reads what appendFirstShortage wrote, from packedWord on.
+func (v *view) readFirstShortage(in *schema.RowReader, q *schema.RequestRow) {
+	in.Take(uint64(len(packedWord)))
+	for _, l := range v.names.lines.readEdit(make([]schema.OrderEntry, 0, schema.LinesMax), in, 0, 2) { // as in RequestRow.Record
+		q.Remember(schema.KeptWord{OrderEntry: l})
+	}
+	in.Byte() // it has no others
+	in.Shortage(&q.Shortage)
 }

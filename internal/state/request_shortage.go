@@ -49,8 +49,7 @@ type shortageRow struct {
 func (v *view) listShortage(booking string, labels names.Owner, shortage *schema.Shortage) {
 	switch rows := v.rows.(type) {
 	case *Tables:
-		b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(v.names.ids.Intern(booking))), uint64(labels)))
-		rows.shortages.Append(schema.EndText(shortage.Append(b), start), rows.ledger.Policy)
+		rows.listShortageOf(v.names.ids.Intern(booking), labels, shortage)
 	case *Overlay:
 		w := shortageRow{v.names.ids.Intern(booking), labels, string(shortage.Append(make([]byte, 0, 128)))}
 		before := len(rows.shortages)
@@ -58,6 +57,11 @@ func (v *view) listShortage(booking string, labels names.Owner, shortage *schema
 		rows.shortages = append(rows.shortages, looseShortage{w, shortageSummary{request: v.requestOf(&w)}})
 		rows.onUndo(func() { rows.shortages = rows.shortages[:before] })
 	}
+}
+
+func (t *Tables) listShortageOf(booking ids.Key, labels names.Owner, shortage *schema.Shortage) {
+	b, start := schema.BeginText(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(booking)), uint64(labels)))
+	t.shortages.Append(schema.EndText(shortage.Append(b), start), t.ledger.Policy)
 }
 
 // shortageRows yields the rows of a batch.

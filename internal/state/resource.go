@@ -15,7 +15,12 @@ var noMember fleet.Member
 
 // putResource carries out the put of the write with an id.
 func (v *view) putResource(r *schema.Resource, id, by string) {
-	n, has := v.fleet.Find(r.ID)
+	n, ok := v.fleet.Find(r.ID)
+	v.putResourceAt(n, ok, r, id, by)
+}
+
+// putResourceAt is given the resource's number, if it has one.
+func (v *view) putResourceAt(n fleet.Number, has bool, r *schema.Resource, id, by string) {
 	old := &noMember
 	if has {
 		old = v.fleet.Member(n)

@@ -39,7 +39,7 @@ type Tables struct {
 	gap    gap      // that claimant has last found, since the same slot is mostly claimed next
 	trial  *Overlay // nil until it is first needed
 
-	spelledOut uint64
+	spelledOut, shortCuts uint64
 }
 
 type gap struct {
@@ -176,12 +176,15 @@ func (t *Tables) record(k ids.Key) ledger.Record { return t.ledger.Get(k) }
 func (t *Tables) conflicts(k ids.Key) []uint64 { return t.ledger.Conflicts(k) }
 
 func (t *Tables) appendSlots(slots []fleet.Slot, k ids.Key, r ledger.Record) []fleet.Slot {
+	if r.Is(ledger.Active | ledger.Several) {
+		return t.appendHeld(slots, r, t.ledger.Part(k, ledger.FurtherSlots))
+	}
+	return t.appendHeld(slots, r, "")
+}
+
+func (t *Tables) appendHeld(slots []fleet.Slot, r ledger.Record, further string) []fleet.Slot {
 	if !r.Is(ledger.Active) {
 		return slots
-	}
-	further := ""
-	if r.Is(ledger.Several) {
-		further = t.ledger.Part(k, ledger.FurtherSlots)
 	}
 	for slots = append(slots, t.grantAt(r.FirstSlot())); further != ""; {
 		var next ledger.SlotRef
@@ -213,7 +216,12 @@ func (t *Tables) setRecord(k ids.Key, r ledger.Record) {
 }
 
 func (t *Tables) setBooking(k ids.Key, r ledger.Record, released, granted []fleet.Slot) {
-	e := t.ledger.Edit(k)
+	t.moveClaims(t.ledger.Edit(k), k, r, released, granted)
+	t.ledger.Done()
+}
+
+// moveClaims is setBooking for an entry that has been loaded.
+func (t *Tables) moveClaims(e *ledger.Entry, k ids.Key, r ledger.Record, released, granted []fleet.Slot) {
 	t.writes.Booking(k, released, granted)
 	t.noteBooking(k, e.Owner, r.Owner, released, granted)
 	for _, g := range released {
@@ -230,7 +238,6 @@ func (t *Tables) setBooking(k ids.Key, r ledger.Record, released, granted []flee
 	}
 	e.Record = r
 	t.ledger.ExchangeSlots(e, released, granted)
-	t.ledger.Done()
 }
 
 func (t *Tables) putMember(m *fleet.Member) {

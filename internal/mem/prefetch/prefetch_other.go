@@ -3,3 +3,5 @@
 package prefetch
 
 func prefetch(*uintptr, int) {}
+
+func loadEach(*uintptr, int) {}

@@ -71,6 +71,9 @@ func (n *Commits) Tail(c *Commit) string { return n.text(c.tail, c.rest) }
 // Rest returns what follows the numbered effects of a commit.
 func (n *Commits) Rest(c *Commit) string { return n.text(c.rest, c.end) }
 
+// RestAndBeyond is Rest followed by the texts of later commits, for a reader that is quicker if it can take whole words to the end.
+func (n *Commits) RestAndBeyond(c *Commit) string { return mem.Frozen(n.texts[c.rest:]) }
+
 // SlotsOf returns the slots of a commit's booking.
 func (n *Commits) SlotsOf(c *Commit) []Slot { return n.slots[c.FirstSlot:][:c.Slots] }
 

@@ -173,8 +173,16 @@ func (g *Dictionary) bytes(kind TermKind, n Term) []byte { return g.within(g.ter
 // Len counts the terms of a kind.
 func (g *Dictionary) Len(kind TermKind) int { return len(g.terms[kind]) }
 
+// Span returns where a term is, so that TextAt can find it with one lookup less.
+func (g *Dictionary) Span(kind TermKind, n Term) Span { return g.terms[kind][n] }
+
 // Text returns what a term stands for.
-func (g *Dictionary) Text(kind TermKind, n Term) string { return mem.Frozen(g.bytes(kind, n)) }
+func (g *Dictionary) Text(kind TermKind, n Term) string { return g.TextAt(g.terms[kind][n]) }
+
+// TextAt needs one of the dictionary's own spans.
+func (g *Dictionary) TextAt(span Span) string {
+	return mem.Frozen(g.definitions)[span>>8:][:span&0xff]
+}
 
 // Stream returns what a StreamTerm stands for.
 func (g *Dictionary) Stream(n Term) uint64 { return binary.LittleEndian.Uint64(g.bytes(StreamTerm, n)) }

@@ -156,6 +156,9 @@ func (l *Ledger) Store(k ids.Key, e *Entry) {
 	}
 }
 
+// StoreNew is Store for a record without parts, and a key that IsBlank.
+func (l *Ledger) StoreNew(k ids.Key, r *Record) { l.storeRecord(k, r, 0, annexHeadBytes) }
+
 type partKey struct {
 	key  ids.Key
 	kind PartKind

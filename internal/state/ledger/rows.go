@@ -72,6 +72,14 @@ func (l *Ledger) row(k ids.Key) (row *[rowBytes]byte, head *[pageHeadBytes]byte)
 	return nil, nil
 }
 
+// IsBlank reports whether a key has nothing at all.
+func (l *Ledger) IsBlank(k ids.Key) bool {
+	if row, _ := l.row(k); row != nil {
+		return little.Uint64(row[:])|uint64(little.Uint32(row[8:])) == 0
+	}
+	return !l.IsSpilled(k)
+}
+
 // fourthWord needs a row of a wide page.
 func fourthWord(row *[rowBytes]byte) []byte {
 	return (*[wideRowBytes]byte)(unsafe.Pointer(row))[rowBytes:]

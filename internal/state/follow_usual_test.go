@@ -13,13 +13,14 @@ import (
 	"emberline/internal/state/spill"
 )
 
-// The rules give few of the results that a follower reads from numbers, so these are drawn freely, about a few bookings.
-func TestAFollowerAgreesOnDrawnResults(t *testing.T) {
-	var fromNumbers uint64
+// The rules give few of the results that the short cut accepts, so these are drawn freely, about a few bookings.
+func TestTheShortCutAgreesOnDrawnResults(t *testing.T) {
+	var shortCuts uint64
 	for seed := range uint64(150) {
 		d := &drawer{rng: rand.New(rand.NewPCG(seed, 0))}
-		numbers, texts := New(), New()
-		for _, s := range []*Tables{numbers, texts} {
+		short, long := New(), New()
+		long.follower().longWay = true
+		for _, s := range []*Tables{short, long} {
 			s.SetSpilling(spill.Policy{Eager: seed%2 == 0})
 			s.names.hasLanes, s.writes = seed%3 == 0, new(footprint.Touches)
 			commit(t, s, put("A"))
@@ -28,19 +29,19 @@ func TestAFollowerAgreesOnDrawnResults(t *testing.T) {
 		}
 		for range 60 {
 			id, result := d.next()
-			at := numbers.Head() + 1
-			err := numbers.Apply(at, 1, at, id, result)
-			expect.Equal(t, "error", fmt.Sprint(err), fmt.Sprint(texts.applyText(at, schema.Position{Stream: 1, Seq: at}, id, result)))
+			at := short.Head() + 1
+			err := short.Apply(at, 1, at, id, result)
+			expect.Equal(t, "error", fmt.Sprint(err), fmt.Sprint(long.Apply(at, 1, at, id, result)))
 			if err == nil {
-				d.ids, texts.head = append(d.ids, id), at
+				d.ids = append(d.ids, id)
 			}
 			settled := d.rng.IntN(10) == 0
-			expect.Equal(t, fmt.Sprintf("seed %d, after %s %q", seed, id, result), d.portray(numbers, settled), d.portray(texts, settled))
+			expect.Equal(t, fmt.Sprintf("seed %d, after %s %q", seed, id, result), d.portray(short, settled), d.portray(long, settled))
 		}
-		fromNumbers += numbers.Head() - min(numbers.SpelledOut(), numbers.Head())
+		shortCuts += short.ShortCuts()
 	}
-	if fromNumbers < 2000 {
-		t.Errorf("only %d commits were read from numbers", fromNumbers)
+	if shortCuts < 2000 {
+		t.Errorf("only %d commits took the short cut", shortCuts)
 	}
 }
 
