@@ -54,11 +54,11 @@ func (f *follower) prepare(from int) {
 	for _, s := range f.places {
 		f.calendars[s.Resource].FetchBounds(&f.ahead)
 	}
-	f.ahead.Load()
+	f.ahead.Send()
 	for _, s := range f.places {
 		f.calendars[s.Resource].Prepare(&f.ahead, s.Start)
 	}
-	f.ahead.Load()
+	f.ahead.Send()
 }
 
 func (f *follower) sortSteps(commits []numbered.Commit) {
@@ -102,7 +102,7 @@ func (f *follower) fetchNames() {
 		s := f.step(i)
 		idTable.FetchCounter(q, f.meanings.clients[s.Target].KnownClient, s.TargetCounter, true)
 	}
-	q.Load()
+	q.Send()
 }
 
 func (f *follower) fetchPages() {
@@ -114,7 +114,7 @@ func (f *follower) fetchPages() {
 	for i := range f.looseEdits.all {
 		f.ledger.FetchPage(q, idTable.FetchPackedText(q, f.step(i).bookHash))
 	}
-	q.Load()
+	q.Send()
 }
 
 // findKeys takes the writes' own ids first, since a counter that got its key out of turn would get no page.
@@ -148,7 +148,7 @@ func (f *follower) findKeys() {
 		}
 		last = f.steps[i].own
 	}
-	q.Load()
+	q.Send()
 }
 
 // findSlots goes on from the edited bookings' rows to the first slots that they will release.
@@ -168,7 +168,7 @@ func (f *follower) findSlots() {
 	for _, s := range b.places {
 		f.fetchResource(q, s.Resource)
 	}
-	q.Load()
+	q.Send()
 }
 
 // findResourceOf is for a slot whose resource has not been met before. Its commit is not usual if that is not in the fleet, where an earlier one may yet put it.

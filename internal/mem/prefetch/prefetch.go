@@ -47,15 +47,6 @@ func (q *Batch) Send() {
 	q.count = 0
 }
 
-// Load does wait. Many reads in one short loop wait together, and the processor can't drop them as it does the prefetches of a long burst.
-// Every address must be of memory that Go has allocated.
-func (q *Batch) Load() {
-	if q.count > 0 {
-		loadEach(&q.addresses[0], int(min(q.count, fetchedMax)))
-	}
-	q.count = 0
-}
-
 // Start adds the line of the cache that has the start of *p.
 func Start[T any](q *Batch, p *T) { q.Line(unsafe.Pointer(p)) }
 

@@ -11,15 +11,3 @@ next:
 	DECQ       BX
 	JNZ        next
 	RET
-
-TEXT ·loadEach(SB), NOSPLIT, $0-16
-	MOVQ addresses+0(FP), AX
-	MOVQ count+8(FP), BX
-
-next:
-	MOVQ       (AX), CX
-	MOVBLZX    (CX), CX
-	ADDQ       $8, AX
-	DECQ       BX
-	JNZ        next
-	RET

@@ -10,14 +10,3 @@ next:
 	SUB    $1, R1
 	CBNZ   R1, next
 	RET
-
-TEXT ·loadEach(SB), NOSPLIT, $0-16
-	MOVD addresses+0(FP), R0
-	MOVD count+8(FP), R1
-
-next:
-	MOVD.P 8(R0), R2
-	MOVBU  (R2), R2
-	SUB    $1, R1
-	CBNZ   R1, next
-	RET

@@ -6,8 +6,3 @@ package prefetch
 //
 //go:noescape
 func prefetch(addresses *uintptr, count int)
-
-// loadEach reads a byte at each of one or more addresses.
-//
-//go:noescape
-func loadEach(addresses *uintptr, count int)

@@ -3,5 +3,3 @@
 package prefetch
 
 func prefetch(*uintptr, int) {}
-
-func loadEach(*uintptr, int) {}

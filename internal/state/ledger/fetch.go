@@ -48,11 +48,11 @@ func (l *Ledger) fetchDead(q *prefetch.Batch, chunk int) {
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchRows(q, n)
 	}
-	q.Load()
+	q.Send()
 	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
 		l.fetchAnnexes(q, n, l.keysWith(n, Known|Active|hasAnnex, Known|hasAnnex)&^l.pages[n].noticed)
 	}
-	q.Load()
+	q.Send()
 }
 
 // fetchRows asks for the rows of a page, if there is such a page.
