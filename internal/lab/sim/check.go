@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/lab/drift"
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -135,6 +136,27 @@ func (p *process) checkHashes() {
 	for c := bayou.CSN(1); c <= p.head; c++ {
 		if e := l.at(c); e.salvaged && must(p.history.Hash(c)) != l.rules.Hash(e.Body) && !(outside && p.reporter().SeeksHash(c)) {
 			p.violate("P2", "still can't tell a retry of %s from a different write", e.ID)
+		}
+	}
+}
+
+// checkDrift runs then too. It compares what the sum leaves out, with tables that have not taken the short cut.
+func (p *process) checkDrift() {
+	l := p.world.ledger
+	want := l.tables
+	if floor := p.floor(); floor != 0 {
+		want = l.seasons[floor].base.Detach()
+		want.TakeTheLongWay()
+		for c := floor + 1; c <= p.head; c++ {
+			if err := l.at(c).applyTo(want); err != nil {
+				panic(err)
+			}
+		}
+	}
+	for c := bayou.CSN(1); c <= p.head; c++ {
+		if err := drift.Check(p.log().Tables(), want, l.at(c).id, l.at(c).result); err != nil {
+			p.violate("P3", "has the right log and sum, but %v", err)
+			return
 		}
 	}
 }

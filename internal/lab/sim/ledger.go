@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/lab/drift"
 	"emberline/internal/lab/model"
 	"emberline/internal/schema"
 	"emberline/internal/state"
@@ -105,7 +106,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 	l := &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
-		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{}, holdsPut: map[string]bayou.CSN{},
+		tables: drift.Reference(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{}, holdsPut: map[string]bayou.CSN{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
 		cameBare: map[bayou.CSN]bool{}, bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}

@@ -157,6 +157,9 @@ func (w *world) settle() time.Duration {
 		if m.role == wire.Voter {
 			m.process.checkHashes()
 		}
+		if w.err == nil {
+			m.process.checkDrift()
+		}
 	}
 	if w.checkBatches(); w.err == nil {
 		w.checkSeasons()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 
@@ -163,7 +164,7 @@ func (t *trial) play(ctx context.Context) (err error) {
 		return err
 	}
 	load.drain(ctx)
-	return nil
+	return line.checkDrift(ctx, t.replicas[max(0, slices.IndexFunc(last, func(s history.Status) bool { return s.Role == "voter" }))])
 }
 
 // storm runs the load and the faults for the run's duration, and returns once all faults are undone.
