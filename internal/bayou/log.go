@@ -111,7 +111,7 @@ func (l *Log) Find(n Name) *Write { return l.tail.find(n).write() }
 func (l *Log) FindTentative(id string) *Write {
 	if h := l.tail.withID(id); h != nil && h.write().ID == id {
 		return h.write()
-	} else if h := l.tail.byStep[id]; h != nil {
+	} else if h := l.tail.withStep(id); h != nil {
 		return h.write()
 	}
 	return nil

@@ -165,7 +165,7 @@ func (l *Log) Receipts() uint64 { return l.receipts.added }
 // ReceiptOf returns the receipt of the tentative write that FindTentative finds, or nil, and that write.
 // If its express copy has taken the id, the receipt is that copy's. A commit that waits for a rebase counts as one too.
 func (l *Log) ReceiptOf(id string) (*Receipt, *Write) {
-	h := cmp.Or(l.tail.withID(id), l.tail.byStep[id])
+	h := cmp.Or(l.tail.withID(id), l.tail.withStep(id))
 	if h == nil || l.contradicted != nil || l.stopped != nil {
 		return nil, nil
 	}

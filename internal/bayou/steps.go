@@ -1,7 +1,6 @@
 package bayou
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -42,12 +41,24 @@ func (t *tail) hasPrefix(w *Write, prefix string) bool {
 
 func (t *tail) indexSteps(h *held) {
 	for _, id := range t.rules.StepIDs(h.write().Body) {
-		if t.byStep[id] == nil {
-			t.byStep[strings.Clone(id)] = h
-		}
+		t.byStep[strings.Clone(id)] = append(t.byStep[id], h)
 	}
 }
 
+// withStep returns the first write to come that has a step with an id, or nil.
+func (t *tail) withStep(id string) *held {
+	if plans := t.byStep[id]; len(plans) > 0 {
+		return plans[0]
+	}
+	return nil
+}
+
 func (t *tail) forgetSteps(committed Vector) {
-	maps.DeleteFunc(t.byStep, func(_ string, h *held) bool { return h.Seq <= committed[h.Stream] })
+	for id, plans := range t.byStep {
+		if left := slices.DeleteFunc(plans, func(h *held) bool { return h.Seq <= committed[h.Stream] }); len(left) == 0 {
+			delete(t.byStep, id)
+		} else if len(left) < len(plans) {
+			t.byStep[id] = left
+		}
+	}
 }

@@ -16,7 +16,7 @@ import (
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[uint64]*held   // by idSum, the copy of each request that was accepted here, or else came first
-	byStep  map[string]*held   // the first to come that has a step with each id
+	byStep  map[string][]*held // those that have a step with each id, as they came
 	// others are the ordinary writes that byID has passed over, by idSum. A write can leave without taking its ID:
 	// its CLIENT is another name's, or a thief has had a different one committed in its place. The next then stands for the ID.
 	others map[uint64][]*held
@@ -35,7 +35,7 @@ type tail struct {
 }
 
 func newTail(rules Rules) tail {
-	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}, byStep: map[string]*held{}, others: map[uint64][]*held{}}
+	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}, byStep: map[string][]*held{}, others: map[uint64][]*held{}}
 }
 
 func (t *tail) add(h *held) {
@@ -156,7 +156,6 @@ func (t *tail) forget(gone runs, committed Vector) {
 			}
 		}
 	}
-	slices.SortFunc(gone, func(a, b []*held) int { return cmp.Compare(a[0].Stream, b[0].Stream) }) // the order decides which plan a step finds
 	for _, run := range gone {
 		for _, h := range run {
 			t.weight -= int(h.weight)
@@ -181,9 +180,6 @@ func (t *tail) succeed(idSum uint64, others []*held, committed Vector) {
 	}
 	if t.others[idSum] = others; len(others) == 0 {
 		delete(t.others, idSum)
-	}
-	if h := t.byID[idSum]; h != nil && h.hasSteps {
-		t.indexSteps(h)
 	}
 }
 

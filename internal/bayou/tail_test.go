@@ -59,3 +59,18 @@ func TestAWriteIsStillFoundWhenAnotherWithItsIDIsTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepIsStillFoundWhenAnotherPlanWithItsIDIsTakenBack(t *testing.T) {
+	plan := booking.Request{Op: booking.Plan, By: dispatcher, Conditions: []string{""}, Steps: []booking.Step{{ID: "e41:2", Request: getT14}}}
+	primary, camp, thief := newSite(1, 1), newSite(2, 1), newSite(3, 1)
+	camp.receive(t, bayou.NewPeer(), []*bayou.Write{newSite(3, 1).accept("another-plan", plan, noon)})
+	honest := newSite(4, 1).accept("e41:1", plan, noon)
+	camp.receive(t, bayou.NewPeer(), []*bayou.Write{honest})
+
+	primary.receive(t, bayou.NewPeer(), []*bayou.Write{thief.accept("a:1", putT14, noon)})
+	camp.commit(t, mustPropose(t, primary))
+	camp.finishReplay()
+	if w := camp.FindTentative("e41:2"); w == nil || w.Name != honest.Name {
+		t.Errorf("the camp finds %v, and not %v", w, honest.Name)
+	}
+}
