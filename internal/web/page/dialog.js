@@ -16,13 +16,13 @@ export function show(title, content) {
 // pick resolves to one of some answers, or to false if the user goes back. The focus starts there, since that does nothing.
 export const pick = (title, content, answers, back = 'Go back') => new Promise((resolve) => {
   dispatchEvent(new Event('asking'));
-  const answerButton = (answer, i) => button(answer, () => {
+  const give = (answer) => () => {
     dialog.close();
-    resolve(answer); // the event `close` may wait while the tab is hidden, and the write must not
-  }, { class: i === 0 && 'primary' });
-  const dialog = show(title, (close) => [
+    resolve(answer); // the event `close` may wait while the tab is hidden, and the outbox must not
+  };
+  const dialog = show(title, () => [
     h('div', {}, content),
-    h('div', { class: 'row' }, answers.map(answerButton), button(back, close, { autofocus: true })),
+    h('div', { class: 'row' }, answers.map((answer, i) => button(answer, give(answer), { class: i === 0 && 'primary' })), button(back, give(false), { autofocus: true })),
   ]);
   dialog.addEventListener('close', () => resolve(false));
 });
