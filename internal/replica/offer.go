@@ -148,7 +148,10 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. So no refusal could stand.
 			// If the crew has heard those slots, a pending copy is more likely to keep them than one that is answered.
-			if d.first = d.result != "" && !(o.unheard && d.heard == "" && d.request.RestsOnKeep(reader)); !d.first {
+			copied := o.unheard && d.heard == "" && d.request.RestsOnKeep(reader)
+			// Nor may a refusal stand that rests on a state which is too old to be read.
+			early := !o.sv.start.ready && d.request.Shown.Stands && !d.request.Ticketed
+			if d.first = d.result != "" && !copied && !early; !d.first {
 				d.result = ""
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/schema"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -37,6 +38,31 @@ func TestStartWaitsForAHandshakeButNotForEver(t *testing.T) {
 		if g.pass(min(handshake, hearOutMax)-4*time.Second, nil); !g.start.ready {
 			t.Errorf("it still serves nothing, though a handshake of %v has come to nothing", handshake)
 		}
+	}
+}
+
+func TestNoRefusalStandsOnAStateThatIsNotServed(t *testing.T) {
+	need := func(start schema.Minute) []booking.Need {
+		return []booking.Need{{Resource: "T-14", Window: schema.Window{Start: start, End: start + 60}}}
+	}
+	g := laptopAfter(t, booking.Request{Op: booking.Book, Needs: need(0)})
+	book := func(id string, start schema.Minute) Result {
+		return g.send(new(Session), Submission{ID: id, Body: byAdmin(booking.Request{Op: booking.Book, Keep: true, Needs: need(start)})})
+	}
+	must(g.Tail.Flush())
+	g.must(g.boot())
+	g.load().pass(planEvery, nil)
+	if r := book("early", 0); !r.Pending {
+		t.Errorf("before its reads begin, it answers %+v", r)
+	}
+	if r := book("free", 60); r.Outcome != schema.Booked || g.start.ready {
+		t.Errorf("a free slot is answered %+v, and ready is %v", r, g.start.ready)
+	}
+	if g.pass(2*aloneAfter, nil); !g.start.ready {
+		t.Fatal("it is alone, and serves nothing")
+	}
+	if r := book("late", 0); r.Outcome != schema.Rejected {
+		t.Errorf("afterwards, it answers %+v", r)
 	}
 }
 

@@ -10,6 +10,6 @@ A camp's server with a long history to load had the same 2 s.
 **Fix.** Every replica looks for 4 s once it has loaded. While a handshake is under way it goes on looking, up to 10 s in all. The truck now showed the booking, after 3.5 s.
 
 **Cost.** A laptop that is really alone serves reads 2 to 3 s later than it did, and a server up to 2 s later. It takes 10 s if dials are answered and handshakes hang, as with a paused peer or a modem that answers for the far end.
-A write is still answered from the replica's own state before reads begin, as at any replica that is cut off.
+A write is still answered from the replica's own state before reads begin, as at any replica that is cut off, but [no refusal stands](a-refusal-stood-on-a-state-too-old-to-read.md).
 
 **Test.** `replica.TestStartWaitsForAHandshakeButNotForEver`, `replica.TestTimeSpentLoadingIsNoSearchForPeers`, and `TestATruckDoesNotServeItsOldStateWhileItShakesHands` on real processes.
