@@ -49,7 +49,7 @@ func (c *Client) AddVoter(ctx context.Context, name string, opts ...Option) (Vot
 	return callOnce[Voters](ctx, c, newRequest(http.MethodPut, "/v1/voters/"+url.PathEscape(name), opts))
 }
 
-// RemoveVoter takes a member out of the commit group for good.
+// RemoveVoter takes a member out of the commit group for good. If a removed voter had its name, give its key.
 func (c *Client) RemoveVoter(ctx context.Context, name string, opts ...Option) (Voters, error) {
 	return callOnce[Voters](ctx, c, newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(name), opts))
 }

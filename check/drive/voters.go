@@ -76,7 +76,7 @@ func (s scene) replaceVoter(voter *replica) {
 			s.revive(voter)
 		}
 		at := pick(s.dice, others)
-		call := operator.call(at, record.Request{Route: record.DeleteVoter, ID: voter.Name, Timeout: 3 * time.Second})
+		call := operator.call(at, record.Request{Route: record.DeleteVoter, ID: key, Timeout: 3 * time.Second})
 		if status := at.status.Load(); call.OK() || status != nil && slices.Contains(status.Voters, record.Voter{Name: voter.Name, Key: key, Standing: "removed"}) {
 			return nil
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"emberline/client"
@@ -82,33 +81,8 @@ func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
 		if c.Lost {
 			return d.RemoveLostVoters(ctx, c.Voters, client.Timeout(c.Timeout))
 		}
-		name, err := memberMeant(ctx, d, c.Voters[0])
-		if err != nil {
-			return client.Voters{}, err
-		}
-		return d.RemoveVoter(ctx, name, client.Timeout(c.Timeout))
+		return d.RemoveVoter(ctx, c.Voters[0], client.Timeout(c.Timeout))
 	})
-}
-
-// memberMeant returns the name of the member that has a name or a key. A name that a removed voter
-// had won't do, or a command that is given twice would take out the successor.
-func memberMeant(ctx context.Context, d *desk, word string) (string, error) {
-	keys, err := d.Keys(ctx)
-	if err != nil {
-		return "", err
-	}
-	group, err := d.Voters(ctx)
-	for _, v := range group.Voters {
-		switch earlier := slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == word && k.Removed }); {
-		case v.Standing == client.StandingRemoved || v.Standing == client.StandingWaiting:
-		case v.Key == word:
-			return v.Name, nil
-		case v.Name == word && earlier >= 0:
-			return "", exitError{exitInvalid, fmt.Errorf("the %s with the key %s has been removed already, and another machine has its name now; "+
-				"to remove that one too, run `emberline voters remove %s`", word, keys[earlier].Key, v.Key)}
-		}
-	}
-	return word, err
 }
 
 type votersForceCmd struct {

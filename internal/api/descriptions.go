@@ -63,6 +63,7 @@ var descriptions = map[string]string{
 		"After a 503 (`timeout` is 2 s unless given) it may still come about, so look before you ask again: the name may be a successor's by then.",
 	"PUT /v1/voters/{name}": "Gives a learner its vote now. Otherwise it gets it when that makes the number of voters odd.",
 	"DELETE /v1/voters/{name}": "Takes a member out, and bars its key for good. A primary hands over first. " +
+		"If a removed voter had the same name, give the member's key in its place, so that a repeated request spares a successor. " +
 		"With `lost=true`: gives an administrator's word that this voter will never come back, and takes it out even if there is no primary. " +
 		"Name several with commas between them. " +
 		"All remaining voters must answer, none may have a data folder that is empty or known to be old, and they must be a majority of the present voters. " +

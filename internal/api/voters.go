@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	voterParam  = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group"}
+	voterParam  = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group; to remove one, its key will do too"}
 	lostParam   = param{name: "lost", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if the voter will never come back; the name may then be several, with commas between them"}
 	giveUpParam = param{name: "give_up", schema: text, doc: "give the sites whose final results may be lost, with commas between them; " + commit.AllLone + " stands for all the lone replicas among them, and " + commit.AllLaptops + " for the laptops that can't be asked"}
 	heirParam   = param{name: "to", schema: text, doc: "give the name of a voter, or leave it out for the one that is most up to date"}

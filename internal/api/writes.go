@@ -118,8 +118,21 @@ func (wr *writer) convert(c *call, sent *client.Write) (w replica.Write, p *clie
 		return w, invalid("switch_hold", "is for the primary alone", "send put_hold, with the when that you want")
 	case !w.Request.HasRights():
 		return w, forbidden(field, needed)
+	case w.Request.Op == booking.Revoke && sent.Revoke.Replica != "":
+		return w, wr.refuseIfSeated(w.Request.Revocation.Replica)
 	}
 	return w, nil
+}
+
+// refuseIfSeated keeps a voter's removal before its revocation. Until it is removed it goes on sealing
+// commits, and no voter would take those back from a camp if it were then lost.
+func (wr *writer) refuseIfSeated(key trust.KeyID) *client.Problem {
+	for _, v := range wr.node.Overview().Voters {
+		if v.Key == key && v.Standing != replica.Waiting && v.Standing != replica.Removed {
+			return problem(http.StatusConflict, "revoke.replica", v.Name+" is in the commit group", "first run `emberline voters remove "+v.Name+"` at a voter")
+		}
+	}
+	return nil
 }
 
 // callOf reads what the request says about all its writes.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/bayou"
@@ -129,7 +130,11 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string, all
 	var group *commit.Group
 	var request *commit.AdminRequest
 	if err := sh.call(func(*replica.Service) (err error) {
-		if group, err = (replica.Reporter{Replica: sh.replica}).Group(); err == nil {
+		r := replica.Reporter{Replica: sh.replica}
+		if group, err = r.Group(); err == nil && (op == commit.Remove || op == commit.RemoveLost) {
+			name, err = membersMeant(name, group.Roster(), r.Keys())
+		}
+		if err == nil {
 			request, err = group.Admin().Begin(op, name)
 		}
 		if err == nil {
@@ -145,6 +150,24 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string, all
 		sh.look(func(replica.Reporter) { err = Unfinished(group.Admin().Awaited(request)) })
 	}
 	return err
+}
+
+// membersMeant turns the keys in a list of members into names. A name that a removed voter had won't do,
+// or a request that is made twice would take out the successor.
+func membersMeant(list string, roster commit.Roster, keys []replica.KeyStatus) (string, error) {
+	words := strings.Split(list, ",")
+	for i, word := range words {
+		earlier := slices.IndexFunc(keys, func(k replica.KeyStatus) bool { return k.Name == word && k.Removed })
+		for _, v := range roster.Members() {
+			if v.Key.String() == word {
+				words[i] = v.Name
+			} else if v.Name == word && earlier >= 0 {
+				return "", commit.Refusal(fmt.Sprintf("the %s with the key %s has been removed already, and another machine has its name now; "+
+					"to remove that one too, give its key, %s, in place of the name", word, keys[earlier].ID, v.Key))
+			}
+		}
+	}
+	return strings.Join(words, ","), nil
 }
 
 // Unfinished says what the removal of lost voters, or a forced election, was waiting for when its time ran out.

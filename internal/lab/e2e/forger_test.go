@@ -27,7 +27,23 @@ type forger struct {
 }
 
 func (l *lab) newForger(name string) *forger {
-	f := &forger{lab: l, id: l.laptopKey(name), token: l.issue(name, trust.Crew).token}
+	return l.forgerWith(l.laptopKey(name), l.issue(name, trust.Crew).token)
+}
+
+// forgeRevocation hands a replica the revocation of a key, as from a thief who has an administrator's token and a program of his own.
+// The API would refuse that of a voter. It returns the write's id.
+func (l *lab) forgeRevocation(authority *trust.Authority, token, key, addr string) string {
+	id, err := authority.Enrol("forger", trust.Laptop)
+	l.must(err)
+	f := l.forgerWith(id, token)
+	target, _ := schema.ParseKeyID(key)
+	body := (&booking.Request{Op: booking.Revoke, Revocation: schema.Revocation{Replica: target}, By: f.author}).Encode()
+	f.linkAt(addr, wire.Writes{f.sign(f.draft("forged:1", 1, body), f.credentials())})
+	return "forged:1"
+}
+
+func (l *lab) forgerWith(id *trust.Identity, token string) *forger {
+	f := &forger{lab: l, id: id, token: token}
 	caller, err := f.id.Verify(f.token)
 	l.must(err)
 	f.keys, f.author = origin.NotaryOf(f.id), f.id.Author(caller)
@@ -71,8 +87,12 @@ func (f *forger) hello() wire.Hello {
 
 // link sends messages on a new link, which stays open until the test ends or the next is made.
 func (f *forger) link(name string, messages ...wire.Message) *peer.Conn {
+	return f.linkAt(f.replica(name).Peer, messages...)
+}
+
+func (f *forger) linkAt(addr string, messages ...wire.Message) *peer.Conn {
 	transport := peer.NewTransport(f.id, peer.Options{})
-	conn, err := transport.Dial(f.t.Context(), f.replica(name).Peer, true)
+	conn, err := transport.Dial(f.t.Context(), addr, true)
 	f.must(err)
 	f.t.Cleanup(func() { conn.Close() })
 	sender := origin.NewSender(f.keys, wire.Laptop, conn.Role)

@@ -567,7 +567,9 @@ func TestAHoldComesIntoForceUnderARevokedPrimary(t *testing.T) {
 	if office == primary {
 		office = "voter-2"
 	}
-	l.submit(l.at(office), client.Write{ID: "admin:1", Revoke: &client.Revoke{Replica: l.keyOf(primary)}})
+	id := l.forgeRevocation(l.authority(), l.Token, l.keyOf(primary), l.replica(office).Peer)
+	l.awaitWrite(office, id)
+	l.expect(l.final(l.at(office), id), "committed applied")
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	l.awaitHold(office, true)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/long"
+	"emberline/internal/trust"
 )
 
 // A load writes at one computer without pause, and waits for each commit.
@@ -183,6 +185,13 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 		a.awaitGroup("a b c")
 	})
 	a.refuses("has been removed already", "voters", "remove", "c")
+	a.refuses("has been removed already", "voters", "remove", "--lost", "c")
+	if _, err := a.user().RemoveVoter(t.Context(), "c"); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("the API answers a repeated removal with %v", err)
+	}
+	if _, err := a.user().RemoveVoter(t.Context(), old.key()); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("the API answers the key of a removed voter with %v", err)
+	}
 	a.makesPrimary("c")
 	l.through("losing another", b.switchOff) // so the new c counts
 
@@ -229,17 +238,33 @@ func TestEmptyVotersMakeNoMajority(t *testing.T) {
 	})
 }
 
+// commitsForgedRevocation is for the machine that has the authority.
+func (c *computer) commitsForgedRevocation(key string) {
+	c.t.Helper()
+	authority, err := trust.LoadAuthority(filepath.Join(c.home, "identity"))
+	c.must(err)
+	id := c.forgeRevocation(authority, c.token(), key, c.peer)
+	eventually(c.t, func() error { _, err := c.user().Result(c.t.Context(), id); return err })
+	c.expect(c.final(c.user(), id), "committed applied")
+}
+
 func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
 	a, b, c, l := threeVoters(t, "camp-1")
 	a.refuses("first run `emberline voters remove b`", "revoke", "replica", "b")
 	key := a.keyKnownTo(a.user(), "b")
-	a.commits(client.Write{Revoke: &client.Revoke{Replica: key}}) // as a thief with the token might
+	for _, at := range []*computer{a, b, l.at} {
+		at.await("told who votes", func(s client.Status) bool { return len(s.Voters) == 3 })
+		if _, err := at.as(a.token()).Submit(t.Context(), client.Write{Revoke: &client.Revoke{Replica: key}}); !errors.Is(err, client.ErrConflict) {
+			t.Fatalf("the API answers the revocation of a voter with %v", err)
+		}
+	}
+	a.commitsForgedRevocation(key)
 
 	l.through("losing another", c.switchOff) // so b still counts
 	b.commits(bookTender("b:1"))
 	b.expectDenied(b.final(b.user(), "b:1"), client.DeniedReplica)
 	c.switchOn()
-	l.through("removing it", func() { a.removes("b") })
+	l.through("removing it", func() { a.removes(key) })
 	b.await("turned away", func(s client.Status) bool { return s.Revoked && len(s.Links) == 0 })
 	l.expectKept(a, c, l.at)
 }
@@ -316,7 +341,7 @@ func TestLaptopWithoutItsServerReachesARevokedVoterThatIsTheOnlyOne(t *testing.T
 	a := foundCluster(t, "--name", "a")
 	a.commits(fleet()...)
 	server := a.enrols("server", "--role", "camp", "--site", "camp-1")
-	a.commits(client.Write{Revoke: &client.Revoke{Replica: a.keyKnownTo(a.user(), "a")}}) // as a thief with the token might
+	a.commitsForgedRevocation(a.keyKnownTo(a.user(), "a"))
 	server.commits(bookFlights("server", 1)...)
 	a.shutDown()
 	laptop := server.enrols("e41")
