@@ -18,7 +18,7 @@ A write that would first try such time queues. For its fallbacks the units go in
 - **Queue every write that its camp has refused for more than a clash.** It queued plain clashes too, since the recorded answer did not tell them apart. With guarded time and request numbers, the cases that we know don't need it.
 - **Queue behind any waiting `put_hold`.** That queued writes behind a hold that had been released. Only another site's hold that is still in the view counts.
 - **Guard the slots of all cancelled bookings.** That mends [a third crew's loss](bugs/an-urgent-book-of-a-cancelled-slot-cost-a-third-crew.md). But 24.0% of the crowded test's urgent books then wait, and `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` fails. Sparing only books without fallbacks failed it too, and so did asking whether any write between the book and its cancel has a unit of that kind. That write's aircraft was 520 km away. The camp now asks whether a fallback could reach the unit.
-- **Have the primary decline whatever the camp has not vouched for under a limit.** That would also decline a copy that has passed nothing. The hint has a sum of the camp's limits instead.
+- **Have the primary decline whatever the camp has not vouched for under a limit.** That would also decline a copy that has passed nothing. The hint has a sum of the limits that the camp knows for the write's units instead. A search that gets a limited unit unshown is declined in any case.
 
 Which ids a write builds on is one list, `buildsOn`, for `AsUrgent` and `DependsOn`. The rest stays apart on purpose: the primary also makes a write wait for what is in its slots, and an urgent one is meant to pass that.
 
@@ -38,4 +38,4 @@ Before cancelled bookings and changed units counted, 15.6% waited. The times are
 
 ## What is left
 
-The camp can't guard against a limit that binds a unit only since another site has changed its kind or tags. Nor does it know which fallback a waiting write will need after a plain clash.
+The camp doesn't know which fallback a waiting write will need after a plain clash.

@@ -13,7 +13,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/schema"
-	"emberline/internal/state"
 )
 
 // A plainBacklog answers each question by reading all its waiting writes.
@@ -120,7 +119,7 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 	met := map[bool]int{}
 	for seed := range uint64(150) {
 		rng, p := rand.New(rand.NewPCG(seed, 0)), newPlainBacklog()
-		b, names, most := Backlog{Committed: state.New(), Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
+		b, names, most := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
 		for step := range 40 {
 			s := bayou.Stream(1 + rng.IntN(4))
 			for range rng.IntN(most) {
@@ -134,7 +133,7 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 			}
 			b.Index.Update(p, math.MaxInt)
 			id, name := backlogName(rng, names), backlogName(rng, names)
-			hint := readPassed(b.passedHint(id, nil))
+			hint := readPassed(b.passedHint(id, 0, nil))
 			last, marked := p.passed(id)
 			_, withOwn := p.passed("no write's") // the write's own copies may be marked too
 			if !maps.Equal(hint.last, last) || len(last) > 0 && (hint.tooMany || !marksWithin(marksOf(marked), hint.fingerprints) || !marksWithin(hint.fingerprints, marksOf(withOwn))) {
@@ -159,13 +158,13 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 			r.By = schema.Author{Name: fmt.Sprint("crew", i%crews), Rights: schema.Crew}
 			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
 		}
-		b := Backlog{Committed: state.New(), Writes: p, Index: new(BacklogIndex)}
+		b := Backlog{Writes: p, Index: new(BacklogIndex)}
 		if b.Index.Update(p, 1000); p.reads != 1000 {
 			t.Errorf("a step of 1,000 has read %d", p.reads)
 		}
 		b.Index.Update(p, math.MaxInt)
 		b.Index.Update(p, math.MaxInt)
-		b.passedHint("new", nil)
+		b.passedHint("new", 0, nil)
 		b.othersName("old:7", "w:7")
 		if again := p.reads - 30_000; again > 10 {
 			t.Errorf("with %d crews, %d writes were read again", crews, again)

@@ -28,7 +28,7 @@ type passed struct {
 	// tooMany is set if those would be more than fingerprintsMax. The writes may then act on anything.
 	tooMany bool
 
-	// hours has the last write of each stream that asks for slots, and limits is the sumOfLimits that the camp has guarded those by.
+	// hours has the last write of each stream that asks for slots, and limits is the camp's sumOfLimits for the request's foreseenUnits.
 	hours  bayou.Vector
 	limits uint32
 }
@@ -74,7 +74,7 @@ func (r *Request) freesOf() []string {
 }
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog has no such writes.
-func (b *Backlog) passedHint(id string, unfit []string, guarded ...guardedSlot) string {
+func (b *Backlog) passedHint(id string, limits uint32, unfit []string, guarded ...guardedSlot) string {
 	var present [noFingerprint + 1]bool
 	last, hours := bayou.Vector{}, bayou.Vector{}
 	for stream, s := range b.Index.streams {
@@ -118,7 +118,7 @@ func (b *Backlog) passedHint(id string, unfit []string, guarded ...guardedSlot) 
 	}
 	hint := appendVector(schema.AppendText([]byte{0}, string(schema.AppendText(nil, string(fingerprints)))), last)
 	if len(hours) > 0 { // release 0.4.0 reads no further
-		hint = binary.AppendUvarint(appendVector(hint, hours), uint64(sumOfLimits(b.Committed)))
+		hint = binary.AppendUvarint(appendVector(hint, hours), uint64(limits))
 	}
 	return string(hint)
 }
@@ -140,10 +140,26 @@ func readVector(in *schema.RowReader) bayou.Vector {
 	return v
 }
 
-// sumOfLimits is the same for two states with the same duty limits.
-func sumOfLimits(r state.Reader) (sum uint32) {
-	for _, l := range r.Limits() {
-		sum += sumOf(l.Row())
+// foreseenUnits returns those that a request names or was shown.
+func (r *Request) foreseenUnits() (units []string) {
+	for _, s := range r.Shown.Slots {
+		units = append(units, s.Resource)
+	}
+	for _, n := range r.Needs {
+		units = append(units, n.Resource)
+		for _, f := range n.Else {
+			units = append(units, f.Resource)
+		}
+	}
+	return units
+}
+
+// sumOfLimits is the same for two states in which the same duty limits bind each of some units.
+func sumOfLimits(r state.Reader, units []string) (sum uint32) {
+	for i, unit := range units {
+		for _, l := range r.LimitsOn(nil, unit) {
+			sum += uint32(2*i+1) * sumOf(l.Row())
+		}
 	}
 	return sum
 }
@@ -240,11 +256,13 @@ func (p *passed) mayBreak(req *Request, res *schema.Result) bool {
 	return slices.ContainsFunc(fresh, func(s schema.Slot) bool { return (lost || s.Choice != 0) && p.has(fold.Key(s.Resource)) })
 }
 
-// mayPassLimit reports whether a request adds time to a unit with a duty limit, though its camp knew other limits than are in force.
+// mayPassLimit reports whether a request adds time to a unit with a duty limit by which its camp may not have guarded the writes' hours.
 func (p *passed) mayPassLimit(r state.Reader, req *Request, res *schema.Result) bool {
 	row, _ := r.Row(req.Booking)
-	return res.Outcome == schema.Booked && req.Override == "" && p.limits != sumOfLimits(r) &&
-		slices.ContainsFunc(without(res.Slots(), row.Slots), func(s schema.Slot) bool { return len(r.LimitsOn(nil, s.Resource)) > 0 })
+	units := req.foreseenUnits()
+	return res.Outcome == schema.Booked && req.Override == "" && slices.ContainsFunc(without(res.Slots(), row.Slots), func(s schema.Slot) bool {
+		return len(r.LimitsOn(nil, s.Resource)) > 0 && (!slices.Contains(units, s.Resource) || p.limits != sumOfLimits(r, units))
+	})
 }
 
 func (p *passed) has(name string) bool {

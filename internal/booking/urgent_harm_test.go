@@ -155,6 +155,16 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			camp.hurries("u:2", wants("A1100-1160"), "declined")
 			idle.hurries("u:3", wants("A1100-1160"), "booked A1100-1160")
 		},
+		"nor one that binds a unit since another site has changed it": func(f *fire) {
+			f.do("limit:1", limiting("shift", 100, 300).with(func(r *Request) { r.Limit.Kind, r.Limit.Tag = "", "night" }), "applied")
+			camp := f.leave("camp")
+			camp.send("a:1", wants("B1000-1100"), "booked B1000-1100")
+			f.do("hq:1", Request{Op: Put, By: dispatcher, Resource: schema.Resource{ID: "B", Kind: "tender", Tags: []string{"night"}, InService: true, At: geo.PointAt(44, -121)}}, "applied")
+			camp.hurries("u:1", wants("B1100-1160"), "declined")
+			camp.hurries("u:2", wants("A1100-1160"), "booked A1100-1160")
+			f.do("b:1", wants("A1100-1160", "C1100-1160").from(ben), "booked A1100-1160+C1100-1160")
+			camp.hurries("u:3", orAnyTender("A1100-1160"), "declined")
+		},
 		"it takes no covered slot by diverting the hold": func(f *fire) {
 			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{
 				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: schema.Window{Start: 100, End: 2000}, Always: true,
