@@ -106,8 +106,12 @@ func (d *ruling) overLimit(slot record.Slot, taken []record.Slot) bool {
 	}
 	id, now := d.request.Booking(), record.MinuteOf(d.CommittedAt)
 	held, own := d.bookings[id].slotsAt(d.Commit), on(slot.Resource, append(slices.Clip(taken), slot))
-	added := from(without(own, held), now)
-	if from(without([]record.Slot{slot}, held), now) == nil {
+	adds := now
+	if d.Shown != nil && d.Shown.Outcome != "pending" {
+		adds = min(now, d.made())
+	}
+	added := from(without(own, held), adds)
+	if from(without([]record.Slot{slot}, held), adds) == nil {
 		return false
 	}
 	booked := slices.Concat(own, before(held, now), without(held, without(held, firstChoices(d.request.Needs()))))
@@ -130,7 +134,8 @@ func (d *ruling) overLimit(slot record.Slot, taken []record.Slot) bool {
 	if !slices.ContainsFunc(limits, func(l record.Limit) bool { return exceeds(l, booked, added) }) {
 		return false
 	}
-	return d.uses(limitRules, true) && d.excuse(d.entry, slot, held) == ""
+	excuse := d.excuse(d.entry, slot, held)
+	return d.uses(limitRules, true) && (excuse == "" || excuse != "an override" && without(without(on(slot.Resource, taken), d.Shown.Slots), before(held, now)) != nil)
 }
 
 // overLimitWithHoldsOpen says whether a refused write would meet a limit with a unit that it wanted, if its own site's holds were open to it.

@@ -11,9 +11,9 @@ import (
 	"emberline/internal/state/register"
 )
 
-// A duty limit is one more part of the dependency check. A slot fails it if the time that it adds to its booking, from the
-// present on, would lie in a window in which the unit is booked for longer than the limit allows. So an edit that adds no
-// time always passes, and so does time that is over. journal/duty-limits.md has the reasons and the figures.
+// A duty limit is one more part of the dependency check. A slot fails it if the time that it adds to its booking, from when
+// it was answered, would lie in a window in which the unit is booked for longer than the limit allows. So an edit that adds no
+// time always passes, and so does time that was over by then. journal/duty-limits.md has the reasons and the figures.
 
 // What the check costs, in the units of WorkMax.
 const (
@@ -84,11 +84,15 @@ func (m *merge) overLimit(slot schema.Slot) bool {
 // passesLimit checks one slot beside those of the earlier needs. The bookings that the request names count as a grant of some slots would leave them.
 func (m *merge) passesLimit(slot schema.Slot, earlier, granted []schema.Slot) bool {
 	r, req, d := m.reader, m.req, &m.duty
-	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 || req.stands(r, slot, m.held) {
+	if d.limits = r.LimitsOn(d.limits[:0], slot.Resource); len(d.limits) == 0 {
 		return false
-	} else if req.begun && liesWithin(slot, req.Shown.Slots) {
-		m.mended = true
-		return false
+	}
+	stands := req.stands(r, slot, m.held)
+	if stands || req.begun && liesWithin(slot, req.Shown.Slots) {
+		departs := slices.ContainsFunc(earlier, func(s schema.Slot) bool { return s.Resource == slot.Resource && !liesWithin(s, req.Shown.Slots) })
+		if m.mended = m.mended || departs || !stands; !departs {
+			return false
+		}
 	}
 	added := m.added(slot, earlier)
 	if len(added) == 0 {
@@ -112,7 +116,17 @@ func (m *merge) passesLimit(slot schema.Slot, earlier, granted []schema.Slot) bo
 	d.add(slot.Resource, left...)
 	work := workPerDutyCheck + len(d.times)*len(d.limits)*len(added)/timesPerWork
 	m.Charge(work, work)
-	return d.passed(reach, added...) != nil
+	passes := d.passed(reach, added...) != nil
+	m.mended = m.mended || passes && span.Start < req.moment
+	return passes
+}
+
+// addsFrom returns the minute from which a request adds time. Hours that have passed since it was answered were not worked unless they were shown.
+func (r *Request) addsFrom() schema.Minute {
+	if r.Shown.Known {
+		return min(r.firstMade(), r.moment)
+	}
+	return r.moment
 }
 
 // stands reports whether a slot was shown to a crew that has been promised it, or has begun to work what it was shown and its booking lacks.
@@ -125,7 +139,7 @@ func (r *Request) hasBegun(held []schema.Slot) bool {
 	return len(without(before(r.Shown.Slots, r.moment), held)) > 0
 }
 
-// added returns the time still to come that a slot, and those of the earlier needs, add to what the booking has of one unit.
+// added returns the time that a slot, and those of the earlier needs, add to what the booking has of one unit.
 func (m *merge) added(slot schema.Slot, earlier []schema.Slot) []schema.Slot {
 	added := m.spare[:0]
 	for i := range len(earlier) + 1 {
@@ -133,7 +147,7 @@ func (m *merge) added(slot schema.Slot, earlier []schema.Slot) []schema.Slot {
 		if i < len(earlier) {
 			s = earlier[i]
 		}
-		if s, toCome := from(s, m.req.moment); toCome && s.Resource == slot.Resource {
+		if s, toCome := from(s, m.req.addsFrom()); toCome && s.Resource == slot.Resource {
 			added = append(added, s)
 		}
 	}
@@ -162,7 +176,7 @@ func (t *trial) firstOverLimit(steps []Step) (first int) {
 			return exempt
 		})
 		for _, slot := range bound {
-			added, toCome := from(slot, s.moment)
+			added, toCome := from(slot, s.addsFrom())
 			if d.limits = t.LimitsOn(d.limits[:0], slot.Resource); !toCome || len(d.limits) == 0 {
 				continue
 			}

@@ -52,6 +52,23 @@ func TestADutyLimitBindsEveryBooking(t *testing.T) {
 			f.now = 60
 			camp.returns("rejected held", "booked A10-40+A100-140")
 		},
+		"also for hours that have passed while a write waited, unless it was shown them": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A10-100"), "booked A10-100")
+			camp.send("a:2", judgedAnew(wants("A100-190")), "rejected over_limit")
+			camp.send("p:1", planning("s:", anyway(wants("A200-290"), wants("B200-290"))).with(func(r *Request) { r.Keep = false }), "rejected over_limit")
+			f.now = 400
+			camp.returns("booked A10-100", "rejected over_limit", "rejected over_limit")
+		},
+		"also for a shown slot beside one of the same write that was not shown": func(f *fire) {
+			f.now = 300
+			f.do("b:2", wants("B300-310").from(ben), "booked B300-310")
+			camp := f.leave("camp")
+			camp.send("a:1", judgedAnew(wants("BC300-400", "B450-520")), "booked C300-400+B450-520")
+			f.do("b:3", cancelOf("b:2").from(ben), "applied")
+			f.now = 330
+			camp.returns("rejected over_limit")
+		},
 		"each of several limits": func(f *fire) {
 			f.do("limit:2", limiting("week", 250, 3000), "applied")
 			f.do("a:1", wants("A1000-1100", "A1400-1500"), "booked A1000-1100+A1400-1500")

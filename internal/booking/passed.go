@@ -193,7 +193,7 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	p := readPassed(hint)
-	if waits(r, p.last) && (p.mayHelp(r, w.ID, req, &res) || p.mayBreak(req, &res)) || waits(r, p.hours) && p.mayPassLimit(r, req, &res) {
+	if waits(r, p.last) && (p.mayHelp(r, w.ID, req, &res) || p.mayBreak(req, &res)) || waits(r, p.hours) && (p.mayPassLimit(r, req, &res) || req.mayTripItself(&res)) {
 		return (&schema.Result{Outcome: schema.Declined, By: res.By, At: res.At}).Encode()
 	}
 	return ""
@@ -231,6 +231,13 @@ func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *schema.Re
 		}
 	}
 	return false
+}
+
+// mayTripItself reports whether a request that was shown slots is rejected for a later need, after an earlier one has had a choice.
+// That one may have got what the writes would take, and so be in the later one's way.
+func (r *Request) mayTripItself(res *schema.Result) bool {
+	return res.Outcome == schema.Rejected && needCauses[res.Cause] && len(r.Shown.Slots) > 0 &&
+		slices.ContainsFunc(r.Needs[:min(int(res.Need), len(r.Needs))], func(n Need) bool { return len(n.Else) > 0 })
 }
 
 // mayFree is false if a slot has nothing in it but bookings that the writes leave alone.

@@ -165,6 +165,11 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			f.do("b:1", wants("A1100-1160", "C1100-1160").from(ben), "booked A1100-1160+C1100-1160")
 			camp.hurries("u:3", orAnyTender("A1100-1160"), "declined")
 		},
+		"it is not rejected for a slot that it gets only by passing them": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("B130-220"), "booked B130-220")
+			camp.hurries("u:1", judgedAnew(wants("BA100-190", "B10-130")), "declined")
+		},
 		"it takes no covered slot by diverting the hold": func(f *fire) {
 			f.do("hold", Request{Op: PutHold, By: dispatcher, Hold: &schema.HoldTerms{
 				ID: "ridge", Site: "ridge", Resources: []string{"A"}, Window: schema.Window{Start: 100, End: 2000}, Always: true,

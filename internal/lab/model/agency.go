@@ -115,11 +115,12 @@ func (a *asker) isExempt(s slot) bool {
 // slotWithinLimits is for one slot of a write that is granted some in the end.
 func (m *Model) slotWithinLimits(s slot, taken, granted []slot) bool {
 	a := &m.asker
-	if a.isExempt(s) {
+	departs := func(o slot) bool { return o.resource == s.resource && !within([]slot{o}, a.shown) }
+	if a.isExempt(s) && (a.regains || !slices.ContainsFunc(taken, departs)) {
 		return true
 	}
 	own := slices.Concat(taken, []slot{s})
-	added := slices.DeleteFunc(without(since(own, a.now), a.held), func(o slot) bool { return o.resource != s.resource })
+	added := slices.DeleteFunc(without(since(own, a.addsFrom), a.held), func(o slot) bool { return o.resource != s.resource })
 	if own = append(own, a.kept...); a.leaves != nil {
 		own = append(own, a.leaves(granted)...)
 	}
@@ -144,7 +145,7 @@ func (m *Model) stepsOverLimit(steps []client.Entry, had map[*record][]slot) (fi
 				bound = append(bound, s)
 			}
 		}
-		for _, s := range since(bound, m.asker.now) {
+		for _, s := range since(bound, m.asker.addsFrom) {
 			if !m.bears(s.resource, []slot{s}, nil, exempt) {
 				first = &steps[i]
 			}

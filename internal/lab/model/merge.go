@@ -27,8 +27,9 @@ type asker struct {
 	near *client.Point // the place of its incident, if that is registered
 
 	// These are for duty limits.
-	now              minute
+	now, addsFrom    minute
 	unbound, covered bool
+	regains          bool                        // the slots beside which it asks are its booking's, and not those of earlier needs
 	begun            bool                        // it is an amend that was shown time which is over, and which its booking lacks
 	kept             []slot                      // by its booking, whatever its needs get
 	leaves           func(granted []slot) []slot // to the bookings that it may divert, if there are any
@@ -42,6 +43,9 @@ func (m *Model) ask(e *client.Entry) {
 		m.asker.divert = m.record(e.Write.ID).diverts
 	}
 	m.asker.near, m.asker.now = m.placeOf(m.incidentOf(e.Write)), minuteOf(e.CommittedAt)
+	if m.asker.addsFrom = m.asker.now; e.Shown != nil && e.Shown.Outcome != client.Pending && (e.Shown.Outcome == client.Rejected || m.asker.shown != nil) {
+		m.asker.addsFrom = min(madeAt(e), m.asker.now)
+	}
 	m.asker.unbound, m.asker.covered = overrides(e.Write), isCovered(e) && m.isStillCovered(e)
 	m.asker.pending = m.inOwnHold || e.Shown != nil && e.Shown.Outcome == client.Pending
 }

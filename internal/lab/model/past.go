@@ -118,6 +118,7 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 	}
 	m.ask(e)
 	defer m.ask(e)
+	m.asker.regains = true
 	m.asker.shown = without(before(shown, min(m.changesFrom(e), believed(e, madeAt(e)))), slices.Concat(held, m.forgone(e, b)))
 	unshown, held := without(held, slices.Concat(m.shownTo(e), shown)), slices.Clone(held)
 	for _, s := range m.asker.shown {

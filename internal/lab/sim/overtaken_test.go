@@ -17,6 +17,7 @@ import (
 	"emberline/internal/replica"
 	"emberline/internal/schema"
 	"emberline/internal/state"
+	"emberline/internal/state/register"
 )
 
 // A workday is a few running bookings whose crews and dispatcher drive among cut-off sites. It has only the rules and
@@ -33,6 +34,7 @@ type workday struct {
 	bookings []string
 	lastEdit map[string]string // by booking
 	story    []string
+	limited  bool   // the tenders have a duty limit
 	requests bool   // see unfilled_test.go
 	epoch    uint64 // unless it is zero, each session takes a new CLIENT now and then
 }
@@ -170,6 +172,9 @@ func (d *workday) run() error {
 	for n := range 5 {
 		d.accept(0, d.id(authors[0]), booking.Request{Op: booking.Put, By: authors[0], Resource: schema.Resource{ID: fmt.Sprint("T-", n), Kind: "tender", InService: true}})
 	}
+	if chief := (schema.Author{Name: "chief", Rights: schema.Admin}); d.limited {
+		d.accept(0, d.id(chief), booking.Request{Op: booking.PutLimit, By: chief, Limit: &register.Limit{ID: "shift", Kind: "tender", Most: 210, Per: 420}})
+	}
 	err = errors.Join(err, d.connect(0), d.connect(1), d.connect(2))
 	for i := 0; i < 24 && err == nil; i++ {
 		d.now += schema.Minute(15 * d.IntN(3))
@@ -233,6 +238,16 @@ func TestTheModelAgreesOnEditsWhoseRequestsThePrimaryLacks(t *testing.T) {
 	for seed := range uint64(long.Count(100, 1000, 5000)) {
 		d := &workday{Rand: rand.New(rand.NewPCG(seed, 1)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, epoch: seed % 2}
 		d.model.Lacked = func(c uint64) bool { return c%(1+seed%3) == 0 && c <= uint64(len(d.log)) }
+		if err := d.run(); err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
+		}
+	}
+}
+
+func TestTheModelAgreesOnDelayedWritesUnderADutyLimit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(long.Count(100, 1000, 5000)) {
+		d := &workday{Rand: rand.New(rand.NewPCG(seed, 2)), now: 1000, tables: state.New(), model: model.New(), lastEdit: map[string]string{}, limited: true}
 		if err := d.run(); err != nil {
 			t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(d.story, ""))
 		}

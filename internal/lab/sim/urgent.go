@@ -59,7 +59,7 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 }
 
 // checkDeclined demands that an express copy gives way only if it has passed a write that may free a slot or
-// has hours under a duty limit, and its ordinary copy is to come.
+// has hours that bear on a duty limit or on one of its several needs, and its ordinary copy is to come.
 func (l *ledger) checkDeclined(e *entry) error {
 	limited := sync.OnceValue(func() bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(l.writes)), func(a *accepted) bool { return booking.OpOf(a.Body) == booking.PutLimit })
@@ -67,7 +67,7 @@ func (l *ledger) checkDeclined(e *entry) error {
 	frees := func(a *accepted) bool { // its origin may have held any of a thief's twins
 		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool {
 			r := requestOf(t.Write)
-			return mayFree(r) || (len(r.Shown.Slots) > 0 || !r.Shown.Known && len(r.Needs) > 0) && limited()
+			return mayFree(r) || (len(r.Shown.Slots) > 0 || !r.Shown.Known && len(r.Needs) > 0) && (limited() || len(requestOf(e.Write).Needs) > 1)
 		})
 	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
