@@ -32,7 +32,7 @@ func TestThisReleaseRunsBesideTheLastAndRollsBack(t *testing.T) {
 	lead := func(voter string) {
 		eventually(t, func() error { return l.user(voter).command("handover " + voter).Run() })
 	}
-	hold := &client.PutHold{ID: "ridge", Site: "camp-1", Resources: []string{"T-22"}, Start: mendedDay, End: mendedDay.AddDate(0, 1, 0), When: client.Always}
+	hold := &client.PutHold{ID: "ridge", Site: "camp-1", Resources: []string{"T-22"}, Start: mendedDay, End: mendedDay.AddDate(1, 0, 0), When: client.Always}
 	l.submit(l.at("voter-1"), client.Write{PutHold: hold})
 	l.settle()
 	stop := l.writeEverywhere()
@@ -69,7 +69,7 @@ var mendedDay = time.Date(2040, time.August, 1, 0, 0, 0, 0, time.UTC)
 
 // useTheMendedRules has a laptop of camp-1 and the primary make results with the latest effects and hints.
 func (l *lab) useTheMendedRules(laptop, primary string, round int) (writes []client.Write) {
-	start := mendedDay.AddDate(0, 0, round)
+	start := mendedDay.AddDate(0, 6*round, 0)
 	send := func(at string, w client.Write) client.Result {
 		w.ID = fmt.Sprintf("mended-%d-%d.by=lab:1", round, len(writes))
 		writes = append(writes, w)
@@ -88,9 +88,19 @@ func (l *lab) useTheMendedRules(laptop, primary string, round int) (writes []cli
 	l.awaitResult(laptop, writes[len(writes)-1].ID, "committed applied")
 
 	l.must(l.Cut("camp-1"))
-	covered := send(laptop, book("T-22", "E-"))
+	var covered client.Result
+	var number string
+	eventually(l.t, func() error { // a laptop gives no cover while it trails its server, which has just started and is busy
+		number = fmt.Sprint("E-", len(writes), "-")
+		if covered = send(laptop, book("T-22", number)); covered.CoveredBy == "" {
+			send(laptop, client.Write{Cancel: &client.Cancel{Booking: covered.ID}})
+			start = start.Add(time.Hour) // no cover rests on time that a waiting cancel has freed
+			return fmt.Errorf("%s is not covered", covered.ID)
+		}
+		return nil
+	})
 	asked := send(laptop, book("wanted", "F-", client.Fallback{Kind: "dozer", WithinKM: 20}))
-	send(primary, book("spare", "E-"))
+	send(primary, book("spare", number))
 	send(primary, book("wanted", "G-"))
 	send(primary, client.Write{Move: &client.Move{Resource: "wanted", Lat: 48, At: time.Now().Truncate(time.Second)}})
 	l.expect(send(primary, client.Write{PutResource: &client.Resource{ID: "wanted", Kind: "dozer", InService: true}, Leave: []string{"position"}}), "committed applied")
