@@ -47,14 +47,14 @@ func withFirstAnswersDated(said []word) []word {
 
 // untilHeard lets a word go on waiting past its commit, until the next acknowledgement or the next sign that its site is in touch.
 // Its write may have left on a stick or a laptop, with no answer coming back. Only a late acknowledgement suggests that,
-// and it matters only to a crew that has been at that site.
+// and it matters only to a crew that has been at that site. An heir may never have been.
 func (s *story) untilHeard(said []word) []word {
 	words := slices.Clone(said)
 	for i, w := range said {
 		crewWasThere := func(o word) bool {
 			return !o.dispatcher && o.by == o.to && o.site == w.site && minuteOf(o.answered) < w.committed
 		}
-		if !w.waited || !slices.ContainsFunc(said, crewWasThere) {
+		if !w.waited || w.gives.has(owner) || !slices.ContainsFunc(said, crewWasThere) {
 			continue
 		}
 		heard := never
@@ -96,13 +96,14 @@ func withRetriesJoined(said []word) []word {
 	for i := range words {
 		w := &words[i]
 		for _, other := range copies[w.write] {
+			w.final = min(w.final, other.final)
 			switch later := !other.answered.Before(w.answered); {
 			case later && w.dispatcher: // the crew is shown this copy wherever the dispatcher has gone
 			// If the clocks don't say which came first, a crew that has stopped work is taken to stay so.
 			case later && other.refused != dawn && !(w.pending && other.pending) && (other.answered.After(w.answered) || !w.stops):
 				w.committed, w.withdrawn = min(w.committed, other.refused), true
 			case later: // the crew could hear the outcome where it had gone to
-				w.committed, w.final = min(w.committed, other.committed), min(w.final, other.final)
+				w.committed = min(w.committed, other.committed)
 			case other.gives != 0 || w.from >= minuteOf(other.made):
 				*w = w.retriedAt(w.answered)
 			default: // it has spoken of the past from the first, and the crew had nothing in between

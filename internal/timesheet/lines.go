@@ -213,7 +213,7 @@ func (t *Sheet) numberOf(b *record) string {
 }
 
 // beside marks a paid line where another booking of its request is paid too. It only lists a booking that was made for a crew
-// while that was already being shown one of its own, and that the crew has had no word of.
+// while that was already being shown a waiting book of its own, and that the crew has had no word of.
 func (l line) beside(sameNumber []line) []line {
 	var both, instead []slot
 	for _, o := range sameNumber {
@@ -222,9 +222,10 @@ func (l line) beside(sameNumber []line) []line {
 			continue
 		}
 		sameRequest := fold.Same(l.labels[incident], o.labels[incident]) || fold.Same(a.booked[incident], b.booked[incident]) || strings.Contains(a.asked+b.asked, ":")
+		bookWaits := len(b.rows) == 0 || minuteOf(b.rows[0].committed) >= o.end
 		switch {
 		case !sameRequest || !l.waits && !o.waits:
-		case !l.waits && !l.told && o.told && l.labels[owner] == o.labels[owner] && !a.made.Before(b.made) && !b.wasShown(l.slot):
+		case !l.waits && !l.told && o.told && bookWaits && l.labels[owner] == o.labels[owner] && !a.made.Before(b.made) && !b.wasShown(l.slot):
 			instead = append(instead, o.slot)
 		default:
 			both = append(both, o.slot)

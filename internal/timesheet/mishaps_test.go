@@ -207,6 +207,19 @@ func TestWhatTheStoriesWithMishapsHaveShown(t *testing.T) {
 			{Write: book, made: 1, committed: 11, shown: "A6-18", holds: "A6-18"}, {Write: handTo("h7"), by: "hq", made: 11, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(11)},
 			{Write: amend, by: "hq", site: "camp", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Rejected},
 		}, "Cedar A6-11, Cedar A11-18 taken_unseen, Cedar A11-12 h7, Cedar A12-18 h7 in_doubt, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
+		"a request's later booking is paid beside a final one": {[]logged{
+			{Write: under("Cedar", ""), made: 1, shown: "A6-18", holds: "A6-18"}, {Write: moveTo("Pine"), made: 2, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(2)},
+			{Write: under("Cedar", "e41"), by: "hq", booking: "r", made: 3, shown: "B6-18", holds: "B6-18"},
+			{Write: moveTo("Oak"), made: 4, committed: 18, shown: "A6-18", outcome: client.Rejected},
+		}, "Cedar B6-18 in_doubt, Oak A6-18 in_doubt"},
+		"an heir has the row once a carried handover has committed": {[]logged{
+			booked, {Write: amend, site: "office", made: 8, shown: "B8-18 A6-8", holds: "B8-18 A6-8"},
+			{Write: handTo("h7"), by: "hq", site: "camp", made: 7, committed: 10, shown: "A6-18", holds: "B8-18 A6-8", owner: "h7", labelsFrom: oClock(10)}, {Write: seen, made: 18},
+		}, "Cedar A6-7, Cedar A7-8 taken_unseen, Cedar A7-10 h7, Cedar B8-10, Cedar A10-18 h7 shown_then_lost, Cedar B10-18 taken_unseen, Cedar B10-18 h7 in_doubt"},
+		"a dark copy of a book that is lost already": {[]logged{
+			{Write: under("Cedar", "e41"), by: "hq", site: "ridge", made: 1, committed: 9, shown: "A6-18", outcome: client.Rejected},
+			{Write: under("Cedar", "e41"), by: "hq", site: "camp", firstMade: 1, made: 2, committed: 18, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 in_doubt"},
 		"a fallback is no sure unit": {[]logged{{Write: book, made: 1, shown: "A6-9 B6-9", holds: "A6-9 B6-9"}, {
 			Write: client.Write{Amend: &client.Amend{Needs: []client.Need{{Resource: "A", Start: oClock(6), End: oClock(9), Else: []client.Fallback{{Resource: "B"}}}}}},
 			made:  2, committed: 20, answer: client.Pending, outcome: client.Rejected,
