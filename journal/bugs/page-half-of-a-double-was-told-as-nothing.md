@@ -8,4 +8,4 @@
 
 **Fix.** For a booking that was ended, or a request that was withdrawn, the page reads the crew's other bookings under that number. It says what the crew keeps, and offers nothing if that covers the time.
 
-**Test.** `demo.TestACrewIsToldWhatItKeepsOfADouble`.
+**Test.** `demo.TestACrewIsToldWhatItKeepsOfADouble`, and `…ThatIsUnderWay` for a release, which our first fix had missed.

@@ -320,3 +320,12 @@ func TestASearchSaysWhyItStartsLateAndNearbyStartsFromTheCrewsUnit(t *testing.T)
 	crew.sees("#free", "free")
 	crew.expectValue("#map-form [name=place]", "T-41")
 }
+
+func TestACrewIsToldWhatItKeepsOfADoubleThatIsUnderWay(t *testing.T) {
+	r, now := newRig(t, oneOffice), int(time.Since(theDay).Hours())
+	spare, _ := r.makeDouble(now-3, now+6)
+	r.write(dispatcher, office, client.Write{Release: &client.Release{Booking: spare}})
+	crew := r.open(engine, office)
+	crew.sees("#change-list li", `You had T-14.*You keep T-31`)
+	crew.seesNo("#change-list li", "nothing|Choose")
+}

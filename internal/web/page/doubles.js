@@ -4,7 +4,7 @@
 /** @import { Change } from './difference.js' */
 import { getAll } from './api.js';
 import { badge } from './badge.js';
-import { spanOf, toCome } from './difference.js';
+import { beyond, spanOf, toCome } from './difference.js';
 import { busy, button, h } from './dom.js';
 import { historyButton } from './history.js';
 import { end, endLabel } from './mine.js';
@@ -23,14 +23,15 @@ const numberOf = (request) => fold(request).replace(/ \(double \d+\)$/, '');
  */
 export async function withKept(changes) {
   /** @type {(change: (typeof changes)[number]) => Change['was']} */
-  const endedOf = ({ kind, cause, request, asked, was }) => (request && (kind === 'cancelled' || kind === 'amended' || cause === 'cancelled') ? toCome(asked ?? was) : []);
-  const ended = changes.flatMap(endedOf);
+  const endedOf = ({ kind, cause, asked, was, now }) => (kind === 'cancelled' || kind === 'amended' || cause === 'cancelled' ? toCome(asked ?? beyond(was, now)) : []);
+  const slots = changes.flatMap((change) => (endedOf(change).length ? [...endedOf(change), ...change.now] : []));
   /** @type {Booking[]} */
-  const own = ended.length ? await getAll('/v1/bookings', 'bookings', { mine: true, ...spanOf(ended) }).catch(() => []) : []; // a loss must be told even so
+  const own = slots.length ? await getAll('/v1/bookings', 'bookings', { mine: true, ...spanOf(slots) }).catch(() => []) : []; // a loss must be told even so
   return changes.map((change) => {
-    const [slots, number] = [endedOf(change), numberOf(change.request ?? '')];
-    const others = slots.length ? own.filter(({ id, request = id }) => id !== change.booking && numberOf(request) === number) : [];
-    return { ...change, keeps: others.flatMap((booking) => booking.slots).filter((slot) => slots.some((other) => overlap(slot, other))) };
+    const ended = endedOf(change);
+    const number = numberOf(change.request ?? own.find(({ id }) => id === change.booking)?.request ?? change.booking); // one that was released still fills its request
+    const others = ended.length ? own.filter(({ id, request = id }) => id !== change.booking && numberOf(request) === number) : [];
+    return { ...change, keeps: others.flatMap((booking) => booking.slots).filter((slot) => ended.some((other) => overlap(slot, other))) };
   });
 }
 

@@ -99,7 +99,7 @@ export function sortOf(change) {
 }
 
 // isSpare reports whether another booking under the same number makes up for all that a crew has lost; see doubles.js.
-export const isSpare = ({ was, asked, keeps }) => keeps?.length > 0 && !uncovered(asked ?? was, keeps).length;
+export const isSpare = ({ was, now, asked, keeps }) => keeps?.length > 0 && !uncovered(asked ?? was, [...now, ...keeps]).length;
 
 export const isDire = (change) => !change.past && !isSpare(change) && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
