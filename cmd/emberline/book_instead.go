@@ -18,7 +18,7 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 		return client.Write{}, invalidIf(fmt.Errorf("--instead-of: %s %s", id, why))
 	}
 	if d.reading.Replaced == nil { // a repeat would find what its first attempt has left
-		old, err := d.Booking(ctx, id)
+		old, err := d.Booking(ctx, id, client.Timeout(lagPatience))
 		if err != nil {
 			return client.Write{}, fmt.Errorf("--instead-of: %w", err)
 		} else if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.End.After(d.reading.Now) }) {

@@ -114,7 +114,7 @@ func (d *desk) timeWithin(text string, window func() (phrase.Window, error)) (ti
 // No stale answer will do, since nothing in the write would show that the booking had moved to another day.
 func (d *desk) held(ctx context.Context, id, text string) (phrase.Window, error) {
 	if d.reading.HeldFrom.IsZero() {
-		b, err := d.current.Booking(ctx, id)
+		b, err := d.current.Booking(ctx, id, client.Timeout(lagPatience))
 		if len(b.Slots) == 0 && (err == nil || absent(err)) { // it has been lost, and an edit may yet make it
 			b.Slots = d.lastTold(id)
 		}
