@@ -6,6 +6,7 @@
 package warn
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -47,6 +48,7 @@ type Warning struct {
 // A unit is taken to travel in a straight line, at the speed that its attribute gives or else at the default.
 const (
 	SpeedAttribute  = "speed_kmh"
+	speedAsHeading  = "speed_km_h" // what an import makes of "Speed (km/h)"
 	speedDefaultKMH = 100
 	// journeyMax is the longest gap between two slots that is looked at, in minutes.
 	journeyMax = 3 * 24 * 60
@@ -125,7 +127,7 @@ func ofUnit(view state.Reader, unit *schema.Resource, during schema.Window, kind
 
 // journeys looks at each two slots of a unit that follow each other, if either overlaps a window.
 func journeys(view state.Reader, unit *schema.Resource, during schema.Window, found finder) {
-	speed, ok := condition.NumberIn(unit.Attributes.Get(SpeedAttribute))
+	speed, ok := condition.NumberIn(cmp.Or(unit.Attributes.Get(SpeedAttribute), unit.Attributes.Get(speedAsHeading)))
 	if !ok || speed < 1 {
 		speed = speedDefaultKMH
 	}

@@ -74,8 +74,10 @@ func TestTwoSlotsThatAreTooFarApart(t *testing.T) {
 	}
 	expect(t, OfBooking(o, last))
 	expect(t, all(o, schema.Window{Start: 1200, End: 2000}))
-	o.do(booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{ID: "T", Kind: "tender", Attributes: schema.AttributesOf(map[string]string{SpeedAttribute: "250"})}})
-	expect(t, all(o, always))
+	for _, name := range []string{SpeedAttribute, booking.AttributeName("Speed (km/h)")} {
+		o.do(booking.Request{Op: booking.Put, Describes: true, Resource: schema.Resource{ID: "T", Kind: "tender", Attributes: schema.AttributesOf(map[string]string{name: "250"})}})
+		expect(t, all(o, always))
+	}
 }
 
 func TestAnExcessIsShownOnceForEachRun(t *testing.T) {
