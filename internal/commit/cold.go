@@ -171,7 +171,17 @@ func NameSites(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-func explainAwaited(names []string) string {
-	return "The voters have started cold, as after a reboot, and can't tell whether their disks were put back to snapshots. " +
+func (g *Group) explainAwaited(names []string) string {
+	why := "The voters have started cold, as after a reboot, and can't tell whether their disks were put back to snapshots. " +
 		"So they wait until each of these sites has been in reach, and has shown no later commits: " + NameSites(names) + ". It is safe to bring those links back."
+	var machines []string
+	for _, s := range g.admin.sites(g.loss.inReach(), nil) {
+		if s.Heard {
+			machines = append(machines, s.untold()...)
+		}
+	}
+	if len(machines) > 0 {
+		why += " At sites in reach, these machines have yet to be heard, and count until they are revoked: " + NameSites(machines) + "."
+	}
+	return why
 }

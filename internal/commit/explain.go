@@ -77,7 +77,7 @@ func (g *Group) explainRecovery() string {
 	case standing == awaitsForce && found.campsAgree:
 		return "An administrator is forcing an election."
 	case standing >= awaitsForce && len(found.awaited) > 0:
-		return explainAwaited(found.awaited) + g.explainHeard() + askAboutSnapshots(g.adviseForce())
+		return g.explainAwaited(found.awaited) + g.explainHeard() + askAboutSnapshots(g.adviseForce())
 	case standing == awaitsForce, standing == awaitsCamps:
 		why := fmt.Sprintf("This voter has started without a primary, so it waits until %d of the %d camp servers say that they know of nothing later than the voters do.",
 			g.roster.ArbitersFor(nobody), len(g.roster.Arbiters))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,6 +136,9 @@ func TestColdVotersWaitForAnEnrolledSpareBesideTheServerInReach(t *testing.T) {
 		if got := n.awaitedAfter(n.hosts[0], true); !slices.Equal(got, []string{"ridge"}) {
 			t.Errorf("with a spare named %s it waits for %q", name, got)
 		}
+		if why := n.hosts[0].report().Status().Stalled; !strings.Contains(why, "revoked: "+name) {
+			t.Errorf("it says: %s", why)
+		}
 	}
 }
 
@@ -158,18 +162,25 @@ func TestAServersOldMachineDoesNotAnswerForItsReplacement(t *testing.T) {
 
 func TestAServerThatHasJustStartedIsHeardOnceItsLaptopsCanHaveFoundIt(t *testing.T) {
 	t.Parallel()
-	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\n")
-	m := n.hosts[0]
-	n.run(20 * time.Second)
-	n.crash(n.machine("e41"))
-	n.crash(n.machine("server"))
-	n.awaitedAfter(m, true)
-	n.start(n.machine("server"))
-	if n.run(5 * time.Second); !slices.Equal(m.voter.group.AwaitedSites(), []string{"ridge"}) {
-		t.Errorf("it waits for %q", m.voter.group.AwaitedSites())
+	for _, voterKnowsIt := range []bool{true, false} {
+		n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge off\n")
+		m, server := n.hosts[0], n.machine("server")
+		if n.run(20 * time.Second); !voterKnowsIt {
+			n.crash(m)
+		}
+		n.start(n.machine("e41"))
+		n.run(20 * time.Second)
+		must(server.Tail.Flush())
+		n.crash(n.machine("e41"))
+		n.crash(server)
+		n.awaitedAfter(m, true)
+		n.start(server)
+		if n.run(5 * time.Second); !slices.Equal(m.voter.group.AwaitedSites(), []string{"ridge"}) {
+			t.Errorf("with a laptop that it knows (%t) it waits for %q", voterKnowsIt, m.voter.group.AwaitedSites())
+		}
+		n.run(startingLasts)
+		n.mustCommit(m, "hq:1")
 	}
-	n.run(startingLasts)
-	n.mustCommit(m, "hq:1")
 }
 
 func TestAServerNamesItsLaptopsAfterARestart(t *testing.T) {

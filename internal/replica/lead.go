@@ -178,7 +178,7 @@ func (h host) Sites() []commit.Site {
 			sites[name], served[name] = commit.Site{Servers: labels}, true
 		}
 	}
-	starting := map[string]bool{}
+	starting := map[string]int{} // by the site of such a server: the laptops that it knows of
 	for _, l := range h.links.greeted() {
 		if l.Peer.Lone() {
 			continue
@@ -191,7 +191,9 @@ func (h host) Sites() []commit.Site {
 			s.Based = s.Based || !l.ToVoter() && l.Session.Offered().Commit > h.db.head()
 		}
 		if speaks && !status.Full && slices.Contains(s.Servers, h.label(l.Key.Name, l.Key.ID)) {
-			starting[l.Peer.Site] = starting[l.Peer.Site] || status.Starting
+			if status.Starting {
+				starting[l.Peer.Site] = max(starting[l.Peer.Site], status.Laptops)
+			}
 			s.Told = append(s.Told, l.Key.Name, census.WithKey(l.Key.Name, l.Key.ID)) // other voters may know more or fewer of that name
 		}
 		sites[l.Peer.Site] = s
@@ -207,7 +209,8 @@ func (h host) Sites() []commit.Site {
 	live := h.liveSites(camps, servers)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		s := sites[name]
-		if s.Name, s.Live = name, live[name]; starting[name] && len(s.Asked) < len(s.Laptops) {
+		s.Name, s.Live = name, live[name]
+		if laptops, is := starting[name]; is && len(s.Asked) < max(len(s.Laptops), laptops) {
 			s.Told = nil // its server may have yet to meet a laptop that got commits while it was down
 		}
 		list = append(list, s)

@@ -6,6 +6,6 @@
 
 **Cause.** The mark only ever gained writes as they were saved, and never those that a start found. While the folder was old, a full mark gained nothing.
 
-**Fix.** A start adds the last waiting write of each stream that it has read from the disk. In a full mark, a new stream takes the place of the last. Our first try noted the found writes for the next sync. It passed its test and failed the tester's script, because an idle replica syncs nothing.
+**Fix.** A start adds the last waiting write of each stream that it has read from the disk. Four of the mark's places are kept for a stand-in folder. We first let a new stream take the last one's place in a full mark. The next tester showed that a plain restart then dropped the newest write. Our first try at the start noted the found writes for the next sync. It passed its test and failed the tester's script, because an idle replica syncs nothing.
 
-**Tests.** `TestAStartMarksTheWaitingWritesThatItFinds` and `TestAFullMarkStillGainsWhatIsSavedOnAStandIn`.
+**Tests.** `TestAStartMarksTheWaitingWritesThatItFinds`, `TestAFullMarkStillGainsWhatIsSavedOnAStandIn` and `TestAStartTakesNothingOutOfAFullMark`.

@@ -170,7 +170,8 @@ func (c *Census) Take(parent *topology.Peer) {
 
 // Enrolled has a voter keep a camp's server that has just been certified. A snapshot may be from before its first link.
 func (c *Census) Enrolled(k auth.Key, site string) {
-	c.unheard = append(c.Unheard(), wire.Report{Name: k.Name, Site: site, Role: k.Role, Key: k.ID, Issuer: k.Issuer})
+	others := slices.DeleteFunc(c.Unheard(), func(r wire.Report) bool { return r.Name == k.Name }) // as when a join is done again
+	c.unheard = append(others, wire.Report{Name: k.Name, Site: site, Role: k.Role, Key: k.ID, Issuer: k.Issuer})
 	notes.Save(c.Tail, notes.Unheard, c.unheard)
 }
 

@@ -26,8 +26,12 @@ type Mark struct {
 	Earlier [EarlierMax]bayou.Name
 }
 
-// EarlierMax is enough for a camp of 16 machines that have each restarted three times in an outage.
-const EarlierMax = 64
+const (
+	// EarlierMax is enough for a camp of 15 machines that have each restarted three times in an outage.
+	EarlierMax = 64
+	// usualPlaces leaves a few of those for the writes that are saved on a stand-in folder.
+	usualPlaces = EarlierMax - 4
+)
 
 // Writes returns all that the mark names.
 func (m Mark) Writes() []bayou.Name {
@@ -53,24 +57,26 @@ func (m *Mark) forgetEarlier(which func(bayou.Name) bool) {
 func (m *Mark) add(last bayou.Name) {
 	if last.Stream != m.Write.Stream {
 		m.forgetEarlier(func(n bayou.Name) bool { return n.Stream == last.Stream })
-		if free := slices.Index(m.Earlier[:], bayou.Name{}); free >= 0 {
+		if free := slices.Index(m.Earlier[:usualPlaces], bayou.Name{}); free >= 0 {
 			m.Earlier[free] = m.Write
 		}
 	}
 	m.Write = last
 }
 
-// With returns a mark that also names some writes. Where it has no room, a write takes the place of the last.
-func (m Mark) With(writes []bayou.Name) Mark {
-	for _, w := range writes {
+// With returns a mark that also names some writes, as far as it has room. It takes the last first.
+func (m Mark) With(writes []bayou.Name) Mark { return m.with(writes, EarlierMax) }
+
+func (m Mark) with(writes []bayou.Name, places int) Mark {
+	for _, w := range slices.Backward(writes) {
 		place := &m.Write
 		if i := slices.IndexFunc(m.Earlier[:], func(n bayou.Name) bool { return n.Seq != 0 && n.Stream == w.Stream }); i >= 0 {
 			place = &m.Earlier[i]
 		} else if m.Write.Seq != 0 && m.Write.Stream != w.Stream {
-			if i = slices.Index(m.Earlier[:], bayou.Name{}); i >= 0 {
-				place = &m.Earlier[i]
+			if i = slices.Index(m.Earlier[:places], bayou.Name{}); i < 0 {
+				continue
 			}
-			*place = bayou.Name{}
+			place = &m.Earlier[i]
 		}
 		*place = bayou.Name{Stream: w.Stream, Seq: max(w.Seq, place.Seq)}
 	}
@@ -126,7 +132,7 @@ func (k *Tracker) Loaded(applied bayou.CSN) {
 func (k *Tracker) Found(tips []bayou.Name) {
 	for _, tip := range tips {
 		if tip.Seq = min(tip.Seq, k.saved[tip.Stream]); tip.Seq > 0 {
-			k.folder = k.folder.With([]bayou.Name{tip})
+			k.folder = k.folder.with([]bayou.Name{tip}, usualPlaces)
 		}
 	}
 	k.saved = nil

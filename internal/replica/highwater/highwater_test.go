@@ -82,7 +82,23 @@ func TestAFullMarkStillGainsWhatIsSavedOnAStandIn(t *testing.T) {
 	k, booked := NewTracker(full, 0, nil), bayou.Name{Stream: 1000, Seq: 1}
 	k.Added(booked, 1)
 	k.TailSynced(1, func(bayou.Name) bool { return false })
-	if k.Advance(); !slices.Contains(k.Mark().Writes(), booked) {
+	if k.Advance(); !slices.Contains(k.Mark().Writes(), booked) || !slices.Contains(k.Mark().Writes(), full.Write) {
 		t.Errorf("the mark names %v", k.Mark().Writes())
+	}
+}
+
+func TestAStartTakesNothingOutOfAFullMark(t *testing.T) {
+	var full Mark
+	var tips []bayou.Name
+	saved := bayou.Vector{}
+	for s := range bayou.Stream(2 * EarlierMax) {
+		tips = append(tips, bayou.Name{Stream: 1000 - s, Seq: 1})
+		full.add(tips[s])
+	}
+	saved.Raise(tips)
+	slices.Reverse(tips)
+	k := NewTracker(full, 0, saved)
+	if k.Found(tips); k.Advance() != nil {
+		t.Errorf("the mark names %v, and named %v", k.Mark().Writes(), full.Writes())
 	}
 }
