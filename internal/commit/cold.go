@@ -107,7 +107,7 @@ func (g *Group) awaitedSites(answers map[uint64]testimony, own report) (names []
 	g.loss.note(g.self.ID(), own)
 	reach := sureReach(ends, last, joint)
 	for _, s := range g.admin.sites(g.loss.inReach(), lost) {
-		if s.told() {
+		if s.told() && !s.Early {
 			call.shown[s.Name] = max(s.Commit, s.Ahead)
 		}
 		if shown, heard := call.shown[s.Name]; s.Live && (!heard || shown > reach) {

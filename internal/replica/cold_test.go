@@ -160,7 +160,7 @@ func TestAServersOldMachineDoesNotAnswerForItsReplacement(t *testing.T) {
 	}
 }
 
-func TestAServerThatHasJustStartedIsHeardOnceItsLaptopsCanHaveFoundIt(t *testing.T) {
+func TestAServerThatHasJustComeBackIsHeardOnceItsLaptopsCanHaveFoundIt(t *testing.T) {
 	t.Parallel()
 	for _, voterKnowsIt := range []bool{true, false} {
 		n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge off\n")
@@ -173,12 +173,14 @@ func TestAServerThatHasJustStartedIsHeardOnceItsLaptopsCanHaveFoundIt(t *testing
 		must(server.Tail.Flush())
 		n.crash(n.machine("e41"))
 		n.crash(server)
-		n.awaitedAfter(m, true)
+		n.cuts[sitesOf("a", "ridge")] = true
 		n.start(server)
+		n.awaitedAfter(m, true)
+		clear(n.cuts)
 		if n.run(5 * time.Second); !slices.Equal(m.voter.group.AwaitedSites(), []string{"ridge"}) {
 			t.Errorf("with a laptop that it knows (%t) it waits for %q", voterKnowsIt, m.voter.group.AwaitedSites())
 		}
-		n.run(startingLasts)
+		n.run(laptopsReturnIn)
 		n.mustCommit(m, "hq:1")
 	}
 }
@@ -214,6 +216,9 @@ func TestColdVotersWaitForARetiredServerOnlyIfItHasRunAgain(t *testing.T) {
 		if got := n.awaitedAfter(n.hosts[0], true); (got == nil) != retiring {
 			t.Errorf("after a run with retiring=%v it waits for %q", retiring, got)
 		}
+	}
+	if busy := (wire.Report{Role: wire.Camp, Key: keyOf("server"), Retired: keyOf("server"), Tentative: 1}); !hasLeft(busy) {
+		t.Error("a retired server counts for the writes that its laptops were sending through it")
 	}
 }
 

@@ -24,6 +24,7 @@ type lead struct {
 	shown    *wire.SealedHead // to the voter, until it has caught up
 	shownAt  time.Duration
 	tickedAt time.Duration // on the awake clock
+	age      time.Duration // of the link, on the same
 
 	// At the voter:
 	agreed  bayou.CSN     // its last commit as the link opened; a peer with another log up to there hangs up
@@ -39,15 +40,15 @@ const (
 	// showLeadEvery paces the seals for a voter that follows by way of a camp, since it saves each.
 	showLeadEvery = 2 * time.Second
 	namedCampsMax = 128
-	// startingLasts is ample for the laptops that are on to find a server that has started.
-	startingLasts = 10 * time.Second
+	// laptopsReturnIn is ample for the laptops that are on to find a server that has come back.
+	laptopsReturnIn = 10 * time.Second
 )
 
 // tickLeads lets time pass for some links.
 func (r *Replica) tickLeads(links []*Link) {
 	for _, l := range links {
 		passed := r.awake - cmp.Or(l.lead.tickedAt, r.awake)
-		l.lead.tickedAt = r.awake
+		l.lead.tickedAt, l.lead.age = r.awake, l.lead.age+passed
 		switch {
 		case !l.Peer.Greeted() || l.ToVoter() == r.isVoter():
 		case r.isVoter():
@@ -178,7 +179,7 @@ func (h host) Sites() []commit.Site {
 			sites[name], served[name] = commit.Site{Servers: labels}, true
 		}
 	}
-	starting := map[string]int{} // by the site of such a server: the laptops that it knows of
+	returning := map[string]int{} // by the site of a server whose link is new: the laptops that it knows of
 	for _, l := range h.links.greeted() {
 		if l.Peer.Lone() {
 			continue
@@ -191,8 +192,8 @@ func (h host) Sites() []commit.Site {
 			s.Based = s.Based || !l.ToVoter() && l.Session.Offered().Commit > h.db.head()
 		}
 		if speaks && !status.Full && slices.Contains(s.Servers, h.label(l.Key.Name, l.Key.ID)) {
-			if status.Starting {
-				starting[l.Peer.Site] = max(starting[l.Peer.Site], status.Laptops)
+			if l.lead.age < laptopsReturnIn {
+				returning[l.Peer.Site] = max(returning[l.Peer.Site], status.Laptops)
 			}
 			s.Told = append(s.Told, l.Key.Name, census.WithKey(l.Key.Name, l.Key.ID)) // other voters may know more or fewer of that name
 		}
@@ -209,10 +210,8 @@ func (h host) Sites() []commit.Site {
 	live := h.liveSites(camps, servers)
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		s := sites[name]
-		s.Name, s.Live = name, live[name]
-		if laptops, is := starting[name]; is && len(s.Asked) < max(len(s.Laptops), laptops) {
-			s.Told = nil // its server may have yet to meet a laptop that got commits while it was down
-		}
+		laptops, returns := returning[name]
+		s.Name, s.Live, s.Early = name, live[name], returns && len(s.Asked) < max(len(s.Laptops), laptops)
 		list = append(list, s)
 	}
 	return list
@@ -301,8 +300,10 @@ func (h host) TakesPart(v commit.Voter) bool {
 	return l != nil && l.Peer.Greeted() && l.Build.Level >= h.db.level() && !l.Peer.Status().Full && l.Peer.Status().Primary != ""
 }
 
-// hasLeft reports whether a replica has retired, and has taken no write since.
-func hasLeft(e wire.Report) bool { return e.HasRetired() && e.Tentative == 0 }
+// hasLeft reports whether a replica has retired, and has not been used since. Only a laptop stays retired if it runs again.
+func hasLeft(e wire.Report) bool {
+	return e.HasRetired() && (e.Tentative == 0 || e.Role != wire.Laptop)
+}
 
 func (h host) KnowsLone() bool {
 	for e := range h.census.AllLone {

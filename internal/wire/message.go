@@ -153,9 +153,8 @@ type Status struct {
 	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
 	Ahead bayou.CSN   `cbor:"34,keyasint,omitempty"` // the last commit that it has called final, if it lacks the log up to there
 
-	// From a server to a voter without a primary. Release 0.4.0 sends neither.
-	Starting bool `cbor:"54,keyasint,omitempty"` // its laptops may have yet to find it
-	Laptops  int  `cbor:"55,keyasint,omitempty"` // how many it knows of, while it is Starting
+	// Laptops is from a server to a voter without a primary: how many it knows of. Release 0.4.0 doesn't send it.
+	Laptops int `cbor:"55,keyasint,omitempty"`
 }
 
 // A Load is what a voter's sites ask of it.

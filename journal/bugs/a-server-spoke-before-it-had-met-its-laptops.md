@@ -6,6 +6,8 @@
 
 **Cause.** The server told the voter its last commit 50 ms after its start, before the laptop had dialled it again.
 
-**Fix.** A server tells a voter without a primary that it is `Starting` for its first 10 s. It doesn't count as heard meanwhile, unless all its known laptops have been asked. It says how many it knows, since the next tester showed that its census comes 2 s too late for a laptop that is newer than the snapshot. To go by `Ready` would not do: a server serves reads as soon as a voter that does has answered. A server of 0.4.0 doesn't send the field.
+**Fix.** Cold voters don't count a server as heard in the first 10 s of its link, unless all its laptops have been asked. That adds up to 5 s to a cold start if a laptop is off.
 
-**Test.** `TestAServerThatHasJustStartedIsHeardOnceItsLaptopsCanHaveFoundIt`.
+Two tries came before that, and the next tester broke each. The first went by the laptops that the voter knew. But the server's census comes 2 s too late for one that is newer than the snapshot, so the server now says how many it knows. The second had the server say that it had just started, which missed one whose cable had been out. To go by `Ready` would not do either: a server serves reads as soon as a voter that does has answered.
+
+**Test.** `TestAServerThatHasJustComeBackIsHeardOnceItsLaptopsCanHaveFoundIt`.

@@ -269,9 +269,21 @@ func (c *Census) All(yield func(wire.Report) bool) {
 // Laptops returns by name those that are no trucks, and neither retired nor revoked. One that seems replaced counts too,
 // since a voter that hears of two namesakes from their server can't tell which is the older.
 func (c *Census) Laptops() wire.Census {
-	return slices.DeleteFunc(c.Reports(), func(r wire.Report) bool {
-		return r.Role != wire.Laptop || r.HasRetired() || c.isRevoked(r) || c.IsLone(r.Name)
-	})
+	return slices.DeleteFunc(c.Reports(), func(r wire.Report) bool { return !c.isLiveLaptop(r) })
+}
+
+// LaptopCount counts those of this replica's own site.
+func (c *Census) LaptopCount() (n int) {
+	for e := range c.allSited {
+		if e.Site == c.Self.Site && c.isLiveLaptop(e.Report) {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *Census) isLiveLaptop(r wire.Report) bool {
+	return r.Role == wire.Laptop && !r.HasRetired() && !c.isRevoked(r) && !c.IsLone(r.Name)
 }
 
 // Label tells the machine that a report is about from all others. It is the name, with the key if several have had that name.
