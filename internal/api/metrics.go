@@ -97,6 +97,8 @@ func collectFleet(fleet []client.Replica, out chan<- prometheus.Metric) {
 	sum("troubled", "Those that need somebody.", troubled)
 	sum("tentative_writes", "Writes that awaited their commit at each one's last contact.", tentative)
 	fleet = limitLone(fleet, loneSeriesMax)
+	slices.Reverse(fleet) // namesakes would have the same labels, so the one that was heard longest ago stands for them
+	fleet = slices.CompactFunc(fleet, func(a, b client.Replica) bool { return a.Name == b.Name })
 	gauge := func(name, help string, value func(client.Replica) float64) {
 		desc := prometheus.NewDesc("emberline_replica_"+name, help, []string{"replica", "site", "role", "version"}, nil)
 		for _, r := range fleet {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"emberline/client"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -55,6 +56,17 @@ func TestARequestThatHasEndedTheReplicaIsRefusedAfterTheRestart(t *testing.T) {
 	if err := n.Close(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestMetricsShowTheMoreSilentOfTwoNamesakes(t *testing.T) {
+	fleet := []client.Replica{{Name: "ridge-server", SilentS: 1}, {Name: "ridge-server", SilentS: 900}}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(fleet, out) }))
+	values := map[string]float64{}
+	for _, family := range must(registry.Gather()) {
+		values[family.GetName()] = family.Metric[0].GetGauge().GetValue()
+	}
+	same(t, values["emberline_replica_silent_seconds"], 900.0)
 }
 
 func TestMetricsOutliveTwoMachinesOfOneName(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Cause.** The list kept one row for each name, that of the machine heard last.
 
-**Fix.** It has a row for each machine of a name that is in use.
+**Fix.** It has a row for each machine of a name that is in use. The next tester found that the metrics then kept the wrong one of two rows with the same labels. They now have the more silent.
 
-**Test.** `TestAServersOldMachineDoesNotAnswerForItsReplacement`.
+**Tests.** `TestAServersOldMachineDoesNotAnswerForItsReplacement` and `TestMetricsShowTheMoreSilentOfTwoNamesakes`.
