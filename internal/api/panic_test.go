@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,7 +62,7 @@ func TestARequestThatHasEndedTheReplicaIsRefusedAfterTheRestart(t *testing.T) {
 func TestMetricsShowTheMoreSilentOfTwoNamesakes(t *testing.T) {
 	fleet := []client.Replica{{Name: "ridge-server", SilentS: 1}, {Name: "ridge-server", SilentS: 900}}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(fleet, out) }))
+	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(slices.Clone(fleet), out) }))
 	values := map[string]float64{}
 	for _, family := range must(registry.Gather()) {
 		values[family.GetName()] = family.Metric[0].GetGauge().GetValue()
