@@ -99,6 +99,21 @@ func TestALaptopsOldMachineDoesNotAnswerAForceForItsReplacement(t *testing.T) {
 	}
 }
 
+func TestAWipedVoterLearnsThatATruckInACampIsATruck(t *testing.T) {
+	g, visitor := newVoterAmong(t, "east", "west"), truck(1)
+	g.drop(g.greeted(visitor))
+	g.pass(time.Minute, nil)
+	visitor.Site = "ridge"
+	g.drop(g.greeted(visitor))
+	west := g.greeted(wire.Member{Name: "west", Site: "office-3", Role: wire.Voter})
+	g.pass(2*local.ReportEvery, func() { g.say(west, wire.Status{Hops: 3}) })
+	wiped := newVoterAmong(t, "east", "west")
+	wiped.say(wiped.greeted(eastVoter), slices.Concat(only[wire.Census](g.sent(west))...))
+	if sites := wiped.loneSites(); len(sites) != 1 {
+		t.Errorf("it knows the trucks %+v", sites)
+	}
+}
+
 func TestAForceNamesBothOfTwoLaptopsThatItHearsOfFromTheirServer(t *testing.T) {
 	g := newVoterAmong(t, "east", "west")
 	laptop := wire.Member{Name: "e41@ridge", Site: "ridge", Role: wire.Laptop}

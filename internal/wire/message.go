@@ -297,6 +297,8 @@ type Report struct {
 
 	// Known, between voters, is for how long the key had been known when it was last heard. The greatest value is for one that release 0.4.0 listed.
 	Known time.Duration `cbor:"16,keyasint,omitempty"`
+	// Visiting, between voters, says that it is a lone replica, whatever its site is now.
+	Visiting bool `cbor:"17,keyasint,omitempty" json:"-"`
 }
 
 // Hashes asks another voter for the hashes of some commits' requests, or gives them.

@@ -89,7 +89,7 @@ func (c *Census) note(by string, r wire.Report, from source) *entry {
 	if e.Key == noKey { // even an older report may have these
 		e.Key, e.Issuer = r.Key, r.Issuer
 	}
-	if e.Truck = e.Truck || lone; r.Retired == e.Key {
+	if e.Truck = e.Truck || lone || from == votersWord && r.Visiting && !c.isRevoked(r); r.Retired == e.Key {
 		e.Retired = r.Retired
 	}
 	if from == votersWord && r.Known == math.MaxInt64 {
@@ -97,7 +97,7 @@ func (c *Census) note(by string, r wire.Report, from source) *entry {
 	} else if first := heard.Add(-r.Known); from == votersWord && r.Known > 0 && first.Before(e.First) {
 		e.First = first
 	}
-	r.Known = 0
+	r.Known, r.Visiting = 0, false
 	later := from == ownWord || from == farewell || heard.Sub(e.Heard) >= censusSlack || from == filesWord && heard.After(e.Heard) || e.Heard.After(c.Wall())
 	if later {
 		if e.Role != wire.Laptop && from >= votersWord {
@@ -199,6 +199,7 @@ func (e *entry) asOf(now time.Time) wire.Report {
 func (e *entry) forVoters(now time.Time) wire.Report {
 	r := e.asOf(now)
 	r.Known = e.Heard.Sub(e.First) // which saturates if First is zero
+	r.Visiting = e.Truck && !e.Lone()
 	return r
 }
 
