@@ -197,7 +197,7 @@ func (t *Sheet) compareBookingsOfRequests(byUnit map[string][]line) {
 		var compared []line
 		for _, l := range lines {
 			if others := byNumber[t.numberOf(l.booking)]; len(others) > 1 {
-				compared = append(compared, l.beside(others)...)
+				compared = append(compared, l.beside(others, lines)...)
 			} else {
 				compared = append(compared, l)
 			}
@@ -214,18 +214,19 @@ func (t *Sheet) numberOf(b *record) string {
 
 // beside marks a paid line where another booking of its request is paid too. It only lists a booking that was made for a crew
 // while that was already being shown a waiting book of its own, and that the crew has had no word of.
-func (l line) beside(sameNumber []line) []line {
+// A unit that another booking was shown stays paid, since that one has had to give way.
+func (l line) beside(sameNumber, sameUnit []line) []line {
 	var both, instead []slot
+	contests := func(o line) bool { return o.booking != l.booking && o.start < l.end && l.start < o.end }
 	for _, o := range sameNumber {
 		a, b := l.booking, o.booking
-		if !l.isPaid() || a == b || o.end <= l.start || l.end <= o.start {
+		if !l.isPaid() || !contests(o) {
 			continue
 		}
 		sameRequest := fold.Same(l.labels[incident], o.labels[incident]) || fold.Same(a.booked[incident], b.booked[incident]) || strings.Contains(a.asked+b.asked, ":")
-		bookWaits := len(b.rows) == 0 || minuteOf(b.rows[0].committed) >= o.end
 		switch {
 		case !sameRequest || !l.waits && !o.waits:
-		case !l.waits && !l.told && o.told && bookWaits && l.labels[owner] == o.labels[owner] && !a.made.Before(b.made) && !b.wasShown(l.slot):
+		case !l.waits && !l.told && o.told && o.end <= b.decided && l.labels[owner] == o.labels[owner] && !a.made.Before(b.made) && !slices.ContainsFunc(sameUnit, contests):
 			instead = append(instead, o.slot)
 		default:
 			both = append(both, o.slot)
@@ -237,11 +238,6 @@ func (l line) beside(sameNumber []line) []line {
 		lines = append(append(lines, marked...), plain...)
 	}
 	return lines
-}
-
-// wasShown reports whether any word of the booking has some of a slot.
-func (b *record) wasShown(s slot) bool {
-	return slices.ContainsFunc(b.said, func(w word) bool { return overlap(w.slots, []slot{s}) })
 }
 
 // compareLines orders the lines of a unit by all that they say, and last by time.

@@ -124,6 +124,7 @@ func TestARequestIsNotPaidTwiceInSilence(t *testing.T) {
 		"also if dispatch names its book":    {[]logged{radioed("b", 3), own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 held_unseen, Cedar B12-18"},
 		"it may have read of an earlier one": {[]logged{radioed("E-7", 1), own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 in_doubt, Cedar B12-18"},
 		"or has acknowledged the other":      {[]logged{radioed("E-7", 3), {Write: seen, site: "office", booking: "r", shown: "B6-18", made: 9}, own, heard}, "Cedar A6-12 in_doubt, Cedar B6-9 held_unseen, Cedar B9-12 in_doubt, Cedar B12-18"},
+		"or may have read of its loss":       {[]logged{radioed("E-7", 3), own, {Write: seen, made: 15}}, "Cedar A6-15 in_doubt, Cedar B6-12 held_unseen, Cedar B12-15 in_doubt, Cedar B15-18"},
 		"another crew's is marked":           {[]logged{another, own, heard}, "Cedar A6-12 in_doubt, Cedar B6-12 e9 in_doubt, Cedar B12-18 e9"},
 		"another number is another request":  {[]logged{radioed("E-8", 3), own, heard}, "Cedar A6-12, Cedar B6-18"},
 		"and so is that of another incident": {[]logged{elsewhere, own, heard}, "Cedar A6-12, Pine B6-18"},
@@ -137,8 +138,10 @@ func TestAWordHoldsUntilItsResultCanHaveComeBack(t *testing.T) {
 		return logged{Write: book, by: "e9", booking: "r", made: made, committed: committed, answer: client.Rejected, outcome: client.Rejected}
 	}
 	check(t, 0, map[string]sample{
-		"the crew acknowledges it late":     {[]logged{carried, heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
-		"a write that waited is no sign":    {[]logged{carried, neighbour(10, 15), heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
+		"the crew acknowledges it late":  {[]logged{carried, heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
+		"a write that waited is no sign": {[]logged{carried, neighbour(10, 15), heard}, "Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
+		"nor is a retry under that site's name": {[]logged{carried, {Write: book, by: "e9", booking: "r", firstMade: 2, made: 10, answer: client.Rejected, outcome: client.Rejected}, heard},
+			"Cedar A6-8, Cedar A8-15 in_doubt, Cedar B8-15 held_unseen, Cedar B15-18"},
 		"its site was in touch before that": {[]logged{carried, neighbour(10, 10), heard}, "Cedar A6-8, Cedar A8-10 in_doubt, Cedar B8-10 held_unseen, Cedar A10-15 shown_then_lost, Cedar B10-15 in_doubt, Cedar B15-18"},
 		"it has never been at that site": {[]logged{
 			{Write: client.Write{Book: &client.Book{For: "e41", Incident: "Cedar"}}, by: "hq", site: "ridge", made: 1, committed: 8, shown: "A6-18", holds: "B8-18"}, heard,

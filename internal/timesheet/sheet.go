@@ -47,6 +47,7 @@ type record struct {
 	id, request string
 	asked       string    // the request as the book gave it, which a double's row doesn't have
 	made        time.Time // its book
+	decided     minute    // when the first copy of that committed
 	booked      labels    // as the book gave them
 	rows        []row     // in commit order
 	said        []word    // in commit order
@@ -101,8 +102,10 @@ func (t *Sheet) Follow(entry *client.Entry) {
 		t.records, t.fates, t.inTouch = map[string]*record{}, map[string]client.Result{}, map[string][]minute{}
 		t.fleet = fleet{map[string]*unit{}, map[string]*unit{}, map[string]*slot{}}
 	}
-	if at, signs := minuteOf(entry.CommittedAt), t.inTouch[entry.Site]; !hasWaited(entry) && (signs == nil || signs[len(signs)-1] < at) {
-		t.inTouch[entry.Site] = append(signs, at)
+	// A retry at another site can have the first copy's site, so it counts from its making.
+	commit, signs := wordOf(entry), t.inTouch[entry.Site]
+	if entry.CommittedAt.Sub(commit.made) <= promptly && (signs == nil || signs[len(signs)-1] < commit.committed) {
+		t.inTouch[entry.Site] = append(signs, commit.committed)
 	}
 	parts := t.partsOf(entry)
 	conditional := len(parts) > 1 || entry.Write != nil && len(entry.Write.Plan) > 0 && entry.Write.Plan[0].If != ""
@@ -121,7 +124,6 @@ func (t *Sheet) Follow(entry *client.Entry) {
 		}
 		t.fleet.follow(&e)
 	}
-	commit := wordOf(entry)
 	for _, s := range entry.Bookings {
 		t.takeRow(entry, commit, s)
 	}
@@ -147,8 +149,6 @@ func (t *Sheet) partsOf(entry *client.Entry) []client.Entry {
 	return parts
 }
 
-func hasWaited(e *client.Entry) bool { return e.CommittedAt.Sub(e.AcceptedAt) > promptly }
-
 func (t *Sheet) record(id string) *record {
 	if t.records[id] == nil {
 		t.records[id] = &record{id: id}
@@ -158,7 +158,7 @@ func (t *Sheet) record(id string) *record {
 
 // wordOf begins a word with when, where and by whom a write was made.
 func wordOf(e *client.Entry) word {
-	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), waited: hasWaited(e)}
+	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), waited: e.CommittedAt.Sub(e.AcceptedAt) > promptly}
 	if w.final = w.committed; e.Retry { // the log has whole seconds, and the first copy may share this one's
 		w.answered = w.answered.Add(time.Second / 2)
 	}
@@ -347,7 +347,7 @@ func (t *Sheet) meaningOf(e *client.Entry) (b *record, w word, needs []client.Ne
 		}
 		w.to, w.books, w.dispatcher, w.from, w.gives, needs = cmp.Or(op.Book.For, w.by), true, false, dawn, only(theSlots), op.Book.Needs
 		b.id, b.asked, b.made, b.booked = op.ID, op.Book.Request, cmp.Or(b.made, w.made), labels{w.to, op.Book.Crew, op.Book.Incident}
-		if len(b.rows) == 0 {
+		if b.decided = cmp.Or(b.decided, w.committed); len(b.rows) == 0 {
 			b.request = b.asked
 		}
 	case op.Amend != nil:

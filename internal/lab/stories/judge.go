@@ -115,9 +115,9 @@ func (r *record) judgePaid(t int, report func(Kind, line)) {
 			report(Overpaid, p.line)
 		}
 		paidAlready := count(paid[:i], func(q row) bool { return q.holder == p.holder })
-		// A correction that comes after the archive can leave a booking fewer units than are paid. Those are reported above.
+		// A correction after the archive, or a thief's amend, can show a crew fewer units than are paid. Those are reported above.
 		corrected := slices.ContainsFunc(r.events, func(e *event) bool {
-			return e.rewrites() && e.booking() == p.booking && r.comesTooLate(e, PaidTwice, t)
+			return e.booking() == p.booking && (e.rewrites() && r.comesTooLate(e, PaidTwice, t) || e.by == thiefName && e.needs() != nil && r.isInTheDark(e, t) && r.hasReached(e, p.holder, t))
 		})
 		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || most > 0 && paidAlready >= most && !corrected {
 			report(PaidTwice, p.line)
@@ -133,7 +133,9 @@ func (r *record) judgeMarks(t int, report func(Kind, line)) {
 		if r.wasTold(p.holder, t) && !slices.ContainsFunc(h.worked, func(l line) bool { return l == p.line || l == line{p.holder, p.unit, ""} }) {
 			report(Silent, p.line)
 		}
-		final := func(s row) bool { return slices.Contains(h.office, s.line) }
+		final := func(s row) bool {
+			return slices.ContainsFunc(h.office, func(o line) bool { return o.booking == s.booking && o.unit == s.unit && o.incident == s.incident })
+		}
 		if slices.ContainsFunc(silent[:i], func(q row) bool {
 			return q.booking != p.booking && q.incident == p.incident && slices.Contains(r.bookings, p.booking) && slices.Contains(r.bookings, q.booking) && !(final(p) && final(q))
 		}) {
