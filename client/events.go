@@ -118,7 +118,7 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 				atReplica = c.walk()
 				continue
 			}
-			forAVoter := errors.Is(err, ErrTruncated) && slices.ContainsFunc(c.urls, func(url string) bool { return !slices.Contains(r.gone, url) })
+			forAVoter := r.hasOthers && errors.Is(err, ErrTruncated)
 			if err == errNoReplica || Refused(err) && !forAVoter {
 				yield(Event{}, err)
 				return
@@ -139,17 +139,19 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 // the caller wants no more.
 func (c *Client) listen(ctx context.Context, url string, r *request, yield func(Event, error) bool) error {
 	_, returns := c.start.current()
-	began := time.Now()
+	began, waited := time.Now(), time.Duration(0)
 	if r.query.Del("waited"); !r.asked.IsZero() && began.Sub(r.asked) > openingMax {
-		Waited(began.Sub(r.asked).Round(time.Millisecond))(r)
+		waited = (began.Sub(r.asked) + r.opening).Round(time.Millisecond) // the replica counts back from when it gets the request
+		Waited(waited)(r)
 	}
+	r.hasOthers = !slices.Contains(r.gone, url) && len(r.gone)+1 < len(c.urls)
 	connection, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(r.wait+c.patience, hangUp)
 	defer silence.Stop()
 	body, err := c.send(connection, url, r)
 	if err != nil {
-		if errors.Is(err, ErrTruncated) && !slices.Contains(r.gone, url) {
+		if errors.Is(err, ErrTruncated) {
 			r.gone = append(r.gone, url)
 		}
 		return err
@@ -172,8 +174,9 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		if _, now := c.start.current(); now > returns && url != c.urls[0] {
 			return errReopen // without this event, which could take the session past the first replica
 		}
-		slow := r.lastEvent == "" && !r.asked.IsZero() && time.Since(began) > openingMax
+		slow := !r.asked.IsZero() && time.Since(r.asked) > waited+openingMax
 		if r.lastEvent = cmp.Or(event.Position, r.lastEvent); slow {
+			r.opening = time.Since(began)
 			return errReopen // this time saying how long it has waited
 		}
 		r.asked, r.gone = time.Time{}, nil
@@ -184,7 +187,7 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 				return nil
 			}
 		}
-		c.lookBack(url)
+		c.lookBack(url, false)
 	}
 }
 

@@ -41,21 +41,21 @@ func (s *start) moveOn(failed int) {
 }
 
 // begin counts a write or a wait as under way until it ends. The end of any call looks back.
-func (c *Client) begin(r *request) (end func()) {
-	s, counted := c.start, 0
+func (c *Client) begin(r *request) (end func(*error)) {
+	s, counted, began := c.start, 0, time.Now()
 	if r.body != nil || r.query.Has("wait") {
 		counted = 1
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls += counted
-	return func() {
+	return func(err *error) {
 		s.mu.Lock()
 		s.calls -= counted
 		at := s.at
 		s.mu.Unlock()
 		if len(c.urls) > 0 {
-			c.lookBack(c.urls[at%len(c.urls)])
+			c.lookBack(c.urls[at%len(c.urls)], r.body != nil && *err == nil && time.Since(began) < lookPatience)
 		}
 	}
 }
@@ -64,13 +64,13 @@ func (c *Client) begin(r *request) (end func()) {
 // is back. It does so aside, since the first may be silent, and a write that it had been sent would then be in doubt.
 //
 // One answer counts only if the session can't have grown meanwhile. Otherwise the two replicas might each lack a part of it, and
-// if one of them is cut off, neither would serve its reads. A busy client therefore asks again as soon as its session has grown.
-// A replica that has that too is in touch with the other, and will get the rest.
-func (c *Client) lookBack(using string) {
+// if one of them is cut off, neither would serve its reads. A busy client therefore asks again as soon as it has just written.
+// A replica that has that write too is in touch with the other, and will get the rest. Other calls can change the tokens and add nothing.
+func (c *Client) lookBack(using string, justWrote bool) {
 	s := c.start
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	grown := s.served != "" && s.served != c.Session()
+	grown := justWrote && s.served != "" && s.served != c.Session()
 	if using == c.urls[0] || s.looking || !grown && time.Since(s.lookedAt) < lookEvery {
 		return
 	}

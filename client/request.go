@@ -118,8 +118,10 @@ type request struct {
 
 	// These are a stream's.
 	lastEvent string
-	asked     time.Time // when a stream of the log was to start, until it has done so
-	gone      []string  // the replicas that have archived its position
+	asked     time.Time     // when a stream of the log was to start, until it has done so
+	opening   time.Duration // how long the last opening took that was too slow
+	gone      []string      // the replicas that have archived its position
+	hasOthers bool          // a 410 takes it to the next replica, which must get the session as it was
 
 	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
 	// by then, it would supersede changes that were made after its first copy.
@@ -153,8 +155,8 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 }
 
 // callWithin is call as a part of a wait, which may have begun.
-func callWithin[T any](ctx context.Context, c *Client, r *request, wait *vigil[T]) (T, error) {
-	defer c.begin(r)()
+func callWithin[T any](ctx context.Context, c *Client, r *request, wait *vigil[T]) (_ T, err error) {
+	defer c.begin(r)(&err)
 	if r.body != nil {
 		leave, err := c.enter(ctx, r)
 		if err != nil {
@@ -232,8 +234,8 @@ func callOnce[T any](ctx context.Context, c *Client, r *request) (answer T, err 
 	return answer, err
 }
 
-func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
-	defer c.begin(r)()
+func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) (err error) {
+	defer c.begin(r)(&err)
 	return c.walk()(func(url string) error {
 		body, err := c.send(ctx, url, r)
 		if err != nil {
@@ -306,7 +308,7 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	}
 	defer resp.Body.Close()
 	problem := readProblem(resp)
-	if token != "" && !showsNothing(r.method, problem) {
+	if token != "" && !showsNothing(r.method, problem) && !(r.hasOthers && problem.Status == http.StatusGone) {
 		c.session.advance(sent, token)
 		r.tokens = []string{token}
 	}

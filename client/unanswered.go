@@ -13,8 +13,8 @@ const lossesMax = 64
 // one CLIENT. Otherwise the session must be told, since it lacks the place that a replica may have given the lost edit.
 type unanswered struct {
 	mu     sync.Mutex
-	losses int    // the calls with edits that have gone unanswered since one was answered
-	client string // of the last one's edits
+	losses int    // the calls with writes that have gone unanswered since the session was last told
+	client string // of their writes
 }
 
 // severalClients is no CLIENT, since no id has a space.
@@ -22,18 +22,23 @@ const severalClients = " "
 
 var counter = regexp.MustCompile(`:[1-9][0-9]{0,10}$`)
 
-// clientOf returns the CLIENT of the writes that may have a place in the order of edits, or "" if none may.
+// clientOf returns the CLIENT of some writes. A plan is ordered by its steps' ids, and so counts as one of its own.
 func clientOf(writes []Write) (client string) {
 	for i := range writes {
-		if w := &writes[i]; w.Seen == nil && w.Told == nil && (w.Book == nil || w.Book.Request != "") {
-			own := counter.ReplaceAllString(w.ID, ":")
-			if client != "" && client != own {
-				return severalClients
-			}
-			client = own
+		if w := &writes[i]; w.Plan != nil {
+			client = joinClients(client, w.ID+"/")
+		} else {
+			client = joinClients(client, counter.ReplaceAllString(w.ID, ":"))
 		}
 	}
 	return client
+}
+
+func joinClients(known, client string) string {
+	if known == "" || known == client {
+		return client
+	}
+	return severalClients
 }
 
 // lossToken is the session token for so many lost answers. A replica of 0.4.0 takes it for commit 0.
@@ -42,22 +47,20 @@ func lossToken(losses int) string { return strings.Repeat("0", 1+min(losses, los
 // sending comes before writes are sent in a session. The caller must then call done with their error.
 func (u *unanswered) sending(s *session, writes []Write) (done func(error)) {
 	client := clientOf(writes)
-	if client == "" {
-		return func(error) {}
-	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	known := u.losses
-	if known > 0 && (client != u.client || client == severalClients) {
+	tells := known > 0 && joinClients(u.client, client) == severalClients
+	if tells {
 		s.advance([]string{lossToken(known - 1)}, lossToken(known))
 	}
 	return func(err error) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if MayBeStored(err) {
-			u.losses, u.client = u.losses+1, client
-		} else if err == nil && u.losses == known {
-			u.losses = 0
+			u.losses, u.client = u.losses+1, joinClients(u.client, client)
+		} else if err == nil && tells && u.losses == known {
+			u.losses, u.client = 0, ""
 		}
 	}
 }

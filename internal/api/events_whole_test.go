@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -118,7 +119,7 @@ func TestAStreamOfChangesTellsOfATellingAndOfAPriority(t *testing.T) {
 }
 
 func TestAnEditWhoseAnswerWasLostSupersedesNoLaterOne(t *testing.T) {
-	for name, lost := range map[string][]string{"one edit": {"b:1"}, "a batch of several CLIENTs": {"b:1", "c:1", "d"}} {
+	for name, lost := range map[string][]string{"one edit": {"b:1"}, "a batch of several CLIENTs": {"b:1", "c:1", "d"}, "a restart": {"b:1"}} {
 		c, ctx := newCluster(t), t.Context()
 		office := c.voter(node.Config{})
 		camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
@@ -138,8 +139,19 @@ func TestAnEditWhoseAnswerWasLostSupersedesNoLaterOne(t *testing.T) {
 			t.Fatal(err)
 		}
 		link.loses = false
+		restarts := name == "a restart"
+		if restarts {
+			crew = client.New(client.Config{URLs: []string{camp.url}, Token: camp.token, Session: crew.Session()})
+		}
 		r := must(crew.SubmitBatch(ctx, amends(5, "a:3")))[0]
-		same(t, []any{name, r.Outcome, r.Cause}, []any{name, client.Booked, ""})
+		if !restarts {
+			same(t, []any{name, r.Outcome, r.Cause}, []any{name, client.Booked, ""})
+		} else if r.Outcome == client.Booked {
+			knownbug.Stands(t, "order-9", nil)
+		} else {
+			same(t, r.Cause, "superseded")
+			knownbug.Stands(t, "order-9", errors.New("the last edit is superseded"))
+		}
 	}
 }
 

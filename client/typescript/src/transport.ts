@@ -56,6 +56,8 @@ export interface Request extends Options {
   /** Whether a replica may store something for it. */
   stores?: boolean;
   lastEvent?: string;
+  /** Whether a 410 takes a stream to the next replica, which must get the session as it was. */
+  hasOthers?: boolean;
   /** What a write is sent again with. With the session as it is by then, it would supersede changes that were made after its first copy. */
   tokens?: string[];
 }
@@ -128,12 +130,16 @@ export class Transport {
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
   async call<T>(request: Request, wait = new Vigil(request)): Promise<T> {
     const counted = request.stores || request.query.wait ? 1 : 0;
+    const began = performance.now();
+    let justWrote = false;
     this.#calls += counted;
     try {
-      return await this.#inTurn<T>(request, wait);
+      const answer = await this.#inTurn<T>(request, wait);
+      justWrote = Boolean(request.stores) && performance.now() - began < LOOK_PATIENCE_MS;
+      return answer;
     } finally {
       this.#calls -= counted;
-      void this.#lookBack(this.#failed);
+      void this.#lookBack(this.#failed, justWrote);
     }
   }
 
@@ -239,14 +245,19 @@ export class Transport {
   async *stream(request: Request, ofLog: boolean, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
     let asked = ofLog && !request.lastEvent ? performance.now() : undefined; // when it was to start, until it has done so
     const gone = new Set<number>(); // the replicas that have archived its position
+    let opening = 0; // how long the last one took that was too slow
     for (let attempt = 1, replica = this.#failed; ; attempt++, replica++) {
       const [connection, returns, began] = [this.#connect(request), this.#returns, performance.now()];
-      request.query.waited = asked !== undefined && began - asked > OPENING_MAX_MS && `${Math.ceil(began - asked)}ms`;
+      // The replica counts back from when it gets the request.
+      const waited = asked !== undefined && began - asked > OPENING_MAX_MS ? began - asked + opening : 0;
+      const at = replica % this.#config.urls.length;
+      request.query.waited = waited > 0 && `${Math.ceil(waited)}ms`;
+      request.hasOthers = !gone.has(at) && gone.size + 1 < this.#config.urls.length;
       try {
         const response = await this.#send(replica, request, connection.signal);
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
         let slow = false; // it is then opened again, saying how long it has waited
-        const stays = () => !slow && (this.#returns === returns || replica % this.#config.urls.length === 0);
+        const stays = () => !slow && (this.#returns === returns || at === 0);
         for (let rest = ""; stays(); void this.#lookBack(replica)) {
           connection.allow(KEEP_ALIVE_MS);
           const { done, value } = await reader.read();
@@ -257,7 +268,7 @@ export class Transport {
           for (const message of blocks.map(parseMessage)) {
             request.signal?.throwIfAborted();
             if (!stays()) break; // without this message, which could take the session past the first replica
-            slow = asked !== undefined && !request.lastEvent && performance.now() - began > OPENING_MAX_MS;
+            slow = asked !== undefined && performance.now() - asked > waited + OPENING_MAX_MS;
             request.lastEvent = message.id ?? request.lastEvent;
             if (slow) break;
             [attempt, asked] = [1, undefined];
@@ -265,6 +276,7 @@ export class Transport {
             yield message;
           }
         }
+        if (slow) opening = performance.now() - began;
         replica = this.#failed - 1; // which comes next
       } catch (error) {
         if (request.signal?.aborted) return;
@@ -273,8 +285,8 @@ export class Transport {
           [asked, replica] = [undefined, replica - 1]; // a replica of 0.4.0
           continue;
         }
-        const forAVoter = failure.problem?.status === 410 && gone.add(replica % this.#config.urls.length).size < this.#config.urls.length;
-        if (failure.refused && !forAVoter) throw failure;
+        if (failure.problem?.status === 410 && request.hasOthers) gone.add(at);
+        else if (failure.refused) throw failure;
         onInterrupted?.(failure);
       } finally {
         connection.close();
@@ -320,11 +332,12 @@ export class Transport {
    * Asks now and then whether the first replica is back. Nobody awaits that, since a write that met it silent would be in doubt.
    *
    * One answer counts only if the session can't have grown meanwhile, or each of two replicas might lack a part of it. A busy
-   * client therefore asks again as soon as its session has grown. A replica that has that too is in touch with the other.
+   * client therefore asks again as soon as it has just written. A replica that has that write too is in touch with the other.
+   * Other calls can change the tokens and add nothing.
    */
-  async #lookBack(using: number): Promise<void> {
+  async #lookBack(using: number, justWrote = false): Promise<void> {
     const { urls, token, fetch = globalThis.fetch } = this.#config;
-    const grown = this.#served !== "" && this.#served !== this.session.current().join(",");
+    const grown = justWrote && this.#served !== "" && this.#served !== this.session.current().join(",");
     if (using % urls.length === 0 || this.#looking || (!grown && performance.now() - this.#lookedAt < LOOK_EVERY_MS)) return;
     [this.#looking, this.#served, this.#lookedAt] = [true, "", performance.now()];
     try {
@@ -374,7 +387,8 @@ export class Transport {
     const problem = response.status === 200 ? undefined : await readProblem(response);
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    const answer = refused || ["/v1/status", JOIN_PATH].includes(request.path) ? null : response.headers.get(SESSION_HEADER);
+    const passedOn = request.hasOthers && response.status === 410;
+    const answer = refused || passedOn || ["/v1/status", JOIN_PATH].includes(request.path) ? null : response.headers.get(SESSION_HEADER);
     this.session.advance(sent, answer);
     if (answer && request.tokens) request.tokens = [answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();

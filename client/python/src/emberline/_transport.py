@@ -122,15 +122,17 @@ class Transport:
 
     def call(self, path: str, options: Mapping[str, Any], body: object = None, wait: Vigil | None = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
-        counted = bool(body or options.get("wait"))
+        counted, began, just_wrote = bool(body or options.get("wait")), time.monotonic(), False
         with self._lock:
             self._calls += counted
         try:
-            return self._repeat(path, options, body, wait or Vigil(options))
+            answer = self._repeat(path, options, body, wait or Vigil(options))
+            just_wrote = bool(body) and time.monotonic() - began < LOOK_PATIENCE_S
+            return answer
         finally:
             with self._lock:
                 self._calls -= counted
-            self._look_back(self._failed)
+            self._look_back(self._failed, just_wrote)
 
     def _repeat(self, path: str, options: Mapping[str, Any], body: object, wait: Vigil) -> Any:
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
@@ -189,18 +191,23 @@ class Transport:
         """Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica."""
         asked = time.monotonic() if of_log and not after else None  # when it was to start, until it has done so
         gone: set[int] = set()  # the replicas that have archived its position
+        opening = 0.0  # how long the last one took that was too slow
         attempt, replica = 0, self._failed
         while True:
             began, returns = time.monotonic(), self._returns
-            waited = f"{began - asked:.3f}s" if asked is not None and began - asked > OPENING_MAX_S else None
+            # The replica counts back from when it gets the request.
+            waited = began - asked + opening if asked is not None and began - asked > OPENING_MAX_S else 0
+            query = {**options, "waited": f"{waited:.3f}s" if waited else None}
+            has_others = replica % len(self._urls) not in gone and len(gone) + 1 < len(self._urls)
             try:
-                with self._send(replica, path, {**options, "waited": waited}, last_event=after, silence=KEEP_ALIVE_S) as response:
+                with self._send(replica, path, query, last_event=after, silence=KEEP_ALIVE_S, has_others=has_others) as response:
                     for message in EventSource(response).iter_sse():
                         if self._returns > returns and replica % len(self._urls):
                             break  # without this message, which could take the session past the first replica
-                        slow = asked is not None and not after and time.monotonic() - began > OPENING_MAX_S
+                        slow = asked is not None and time.monotonic() - asked > waited + OPENING_MAX_S
                         after, attempt = message.id or after, 0
                         if slow:
+                            opening = time.monotonic() - began
                             break  # to open it again, saying how long it has waited
                         asked, gone = None, set()
                         yield message
@@ -215,7 +222,7 @@ class Transport:
                 archived = failure.problem and failure.problem["status"] == 410
                 if archived:
                     gone.add(replica % len(self._urls))
-                if failure.refused and not (archived and len(gone) < len(self._urls)):
+                if failure.refused and not (archived and has_others):
                     raise
                 if on_interrupted:
                     on_interrupted(failure)
@@ -233,10 +240,12 @@ class Transport:
         last_event: str = "",
         silence: float = 0,
         tokens: list[str] | None = None,
+        has_others: bool = False,
     ) -> Iterator[httpx.Response]:
         """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure.
 
         Any tokens are sent in place of the session's, and are replaced by the one that answers them.
+        With `has_others` a 410 takes a stream to the next replica, which must get the session as it was.
         """
         query = dict(options)
         timeout, on_stale, on_forgotten = query.pop("timeout", None), query.pop("on_stale", None), query.pop("on_forgotten", None)
@@ -261,7 +270,8 @@ class Transport:
                 problem = None if response.status_code == 200 else read_problem(response)
                 # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
                 refusals = (400, 401, 503) if body is None else (400, 401)
-                if response.status_code not in refusals and path not in ("/v1/status", JOIN_PATH) and not (problem and problem.get("field") == "path"):
+                passed_on = has_others and response.status_code == 410
+                if response.status_code not in refusals and not passed_on and path not in ("/v1/status", JOIN_PATH) and not (problem and problem.get("field") == "path"):
                     answer = response.headers.get(SESSION_HEADER, "")
                     self._session.advance(sent, answer)
                     if answer and tokens is not None:
@@ -287,10 +297,10 @@ class Transport:
             if replica >= self._failed:  # concurrent failures move on only once
                 self._failed, self._looked_at = replica + 1, time.monotonic()
 
-    def _look_back(self, using: int) -> None:
+    def _look_back(self, using: int, just_wrote: bool = False) -> None:
         """Asks now and then whether the first replica is back. It does so aside, since a write that met it silent would be in doubt."""
         with self._lock:
-            grown = self._served not in ((), self._session.tokens)
+            grown = just_wrote and self._served not in ((), self._session.tokens)
             if using % len(self._urls) == 0 or self._looking or not grown and time.monotonic() - self._looked_at < LOOK_EVERY_S:
                 return
             self._looking, self._served, self._looked_at = True, (), time.monotonic()
@@ -302,7 +312,8 @@ class Transport:
     def _look(self, grown: bool) -> None:
         """One answer counts only if the session can't have grown meanwhile, or each of two replicas might lack a part of it.
 
-        A busy client therefore asks again as soon as its session has grown. A replica that has that too is in touch with the other.
+        A busy client therefore asks again as soon as it has just written. A replica that has that write too is in touch with the other.
+        Other calls can change the tokens and add nothing.
         """
         served, tokens = False, self._session.tokens
         with suppress(Failure, httpx.HTTPError, RuntimeError):  # the last if the client has been closed

@@ -15,9 +15,9 @@ def loss_token(losses: int) -> str:
     return "0" * (1 + min(losses, LOSSES_MAX))
 
 
-def may_have_place(write: Mapping[str, Any]) -> bool:
-    """Whether a write may have a place in the order of edits."""
-    return not (write.get("seen") or write.get("told") or write.get("book") and not write["book"].get("request"))
+def client_of(write: Mapping[str, Any]) -> str:
+    """Returns a write's CLIENT. A plan is ordered by its steps' ids, and so counts as one of its own."""
+    return f"{write['id']}/" if write.get("plan") else COUNTER.sub(":", str(write["id"]))
 
 
 class Unanswered:
@@ -28,23 +28,24 @@ class Unanswered:
 
     def __init__(self, session: Session) -> None:
         self._session, self._lock = session, threading.Lock()
-        self._losses = 0  # the calls with edits that have gone unanswered since one was answered
-        self._clients: set[str] = set()  # of the last one's edits
+        self._losses = 0  # the calls with writes that have gone unanswered since the session was last told
+        self._clients: set[str] = set()  # of their writes, up to two
 
     @contextmanager
     def sending(self, writes: Sequence[Mapping[str, Any]]) -> Iterator[None]:
-        clients = {COUNTER.sub(":", str(write["id"])) for write in writes if may_have_place(write)}
+        clients = {client_of(write) for write in writes}
         with self._lock:
             known = self._losses
-            if known and clients and len(clients | self._clients) > 1:
+            tells = known > 0 and len(clients | self._clients) > 1
+            if tells:
                 self._session.advance([loss_token(known - 1)], loss_token(known))
         try:
             yield
         except BaseException as error:  # an interrupt loses the answer too
-            if clients and (not isinstance(error, Failure) or error.may_be_stored):
+            if not isinstance(error, Failure) or error.may_be_stored:
                 with self._lock:
-                    self._losses, self._clients = self._losses + 1, clients
+                    self._losses, self._clients = self._losses + 1, set([*clients | self._clients][:2])
             raise
         with self._lock:
-            if clients and self._losses == known:
-                self._losses = 0
+            if tells and self._losses == known:
+                self._losses, self._clients = 0, set()
