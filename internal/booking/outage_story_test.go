@@ -175,6 +175,20 @@ func (s *storyteller) plan(by schema.Author) Request {
 	}
 }
 
+// trade returns a plan that books the unit of an earlier book, and moves that book off it if it can.
+func (s *storyteller) trade(by schema.Author) Request {
+	b := s.earlierBook(by)
+	if b == nil || b.Needs[0].Resource == "" {
+		return s.plan(by)
+	}
+	had, keep := b.Needs[0], s.keeps || s.one(2)
+	steps := []Step{
+		{ID: s.id(by), Request: Request{Op: Book, By: by, Keep: keep, Needs: []Need{{Resource: had.Resource, Window: s.window()}}}},
+		{ID: s.id(by), Request: Request{Op: Amend, By: by, Keep: keep, Booking: b.id, Needs: []Need{{Resource: s.unit(), Window: had.Window, Else: []Fallback{{Resource: had.Resource}}}}}},
+	}
+	return Request{Op: Plan, By: by, Keep: keep, Conditions: []string{""}, Steps: steps}
+}
+
 func (s *storyteller) limit() Request {
 	l := oneOf(s.Rand, register.Limit{ID: "tenders", Kind: "tender"}, register.Limit{ID: "tenders", Kind: "tender"}, register.Limit{ID: "foam", Tag: "foam"})
 	l.Most, l.Per = oneOf[schema.Minute](s.Rand, 100, 150), oneOf[schema.Minute](s.Rand, 200, 300)
@@ -237,7 +251,7 @@ func (s *storyteller) add(site int, r Request) *storyLine {
 // write adds some writes of any sort.
 func (s *storyteller) write(site, count int) {
 	for range count {
-		s.add(site, oneOf(s.Rand, s.step, s.step, s.step, s.step, s.step, s.plan, func(schema.Author) Request { return s.change() })(s.author()))
+		s.add(site, oneOf(s.Rand, s.step, s.step, s.step, s.step, s.step, oneOf(s.Rand, s.plan, s.plan, s.trade), func(schema.Author) Request { return s.change() })(s.author()))
 	}
 }
 
