@@ -87,6 +87,12 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			nearest := Fallback{Kind: "tender", WithinM: 1000, Near: new(geo.PointAt(44, -121))}
 			camp.hurries("u:1", Request{Op: Book, By: ana, Needs: []Need{{Window: schema.Window{Start: 60, End: 120}, Else: []Fallback{nearest}}}}, "declined")
 		},
+		"nor does it get one for hours that are over": func(f *fire) {
+			f.now = 200
+			camp := f.leave("camp")
+			camp.send("hq:1", Request{Op: OutOfService, By: dispatcher, Resource: schema.Resource{ID: "A"}, Window: schema.Window{End: 900}}, "applied")
+			camp.hurries("u:1", judgedAnew(wants("A60-120")), "queued")
+		},
 		"it takes no time that one asks for and a later one gives back": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:1", wants("A100-300"), "booked A100-300")
