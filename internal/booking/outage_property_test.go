@@ -163,8 +163,8 @@ func harmOfUrgency(t *testing.T, story []storyLine) string {
 			frees, gaveBack = true, true
 		case slices.ContainsFunc(l.Conditions, func(c string) bool { return c != "" }):
 			return "" // a condition asks for the state as it is, which is a clash too
-		case frees && !l.Keep && is.Outcome != schema.Rejected:
-			return "" // it has asked to be judged anew, and has found something free
+		case !l.Keep && is.Outcome != schema.Rejected && (frees || was.Outcome == schema.Rejected):
+			return "" // it has asked to be judged anew, and has gained by that
 		case !gaveBack:
 			return fmt.Sprintf("%s is %s, with no clash, and would be %s", l.id, outline(is), outline(was))
 		}

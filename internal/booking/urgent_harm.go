@@ -115,11 +115,13 @@ func (b *Backlog) guardedDuring(id string, w schema.Window) (guarded []guardedSl
 		}
 	}
 	limited, reaches := len(b.Tentative.Limits()) > 0, map[unique.Handle[string]]schema.Minute{}
+	put := map[string]bool{} // any limit may have bound these when a waiting write was answered
 	for n, c := range b.unitChanges {
 		if !limited {
 			break
 		} else if c.puts {
-			if unit, _ := b.Tentative.Spelling(c.unit.Value()); b.isNewlyLimited(unit) || !b.InView(n) {
+			unit, _ := b.Tentative.Spelling(c.unit.Value())
+			if put[unit] = true; b.isNewlyLimited(unit) || !b.InView(n) {
 				guarded = append(guarded, guardedSlot{Slot: schema.Slot{Resource: unit, Window: w}, by: n})
 			}
 		}
@@ -127,7 +129,9 @@ func (b *Backlog) guardedDuring(id string, w schema.Window) (guarded []guardedSl
 	for n, c := range b.shownSlots {
 		reach, known := reaches[c.unit]
 		if limited && !known {
-			for _, l := range b.Tentative.LimitsOn(nil, b.spelling(c)) {
+			limits := b.Tentative.LimitsOn(nil, b.spelling(c))
+			setIf(&limits, b.Tentative.Limits(), put[b.spelling(c)])
+			for _, l := range limits {
 				reach = max(reach, l.Per)
 			}
 			reaches[c.unit] = reach

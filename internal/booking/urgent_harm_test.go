@@ -153,6 +153,14 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			camp.hurries("u:1", judgedAnew(wants("A1000-1200")).with(func(r *Request) { r.Needs[0].Else = []Fallback{{Resource: "B"}} }), "queued")
 			camp.hurries("u:2", wants("B1000-1200"), "booked B1000-1200")
 		},
+		"nor one that has bound it until then": func(f *fire) {
+			f.do("limit:1", limiting("shift", 100, 300), "applied")
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A1150-1240"), "booked A1150-1240")
+			camp.send("hq:1", Request{Op: Put, By: dispatcher, Resource: schema.Resource{ID: "a", Kind: "engine", InService: true}}, "applied")
+			camp.hurries("u:1", wants("A1000-1090"), "queued")
+			camp.hurries("u:2", wants("A2000-2090"), "booked A2000-2090")
+		},
 		"nor one that its camp has not heard of": func(f *fire) {
 			idle, camp := f.leave("idle"), f.leave("camp")
 			camp.send("a:1", wants("A1000-1100"), "booked A1000-1100")
