@@ -148,7 +148,10 @@ func harmOfUrgency(t *testing.T, story []storyLine) string {
 		return "" // a camp can't know what a write will take after it has lost to the office
 	}
 	clashes := anyClash(taken, slotsOf(before, slices.DeleteFunc(slices.Clone(others), func(id string) bool { return slices.Contains(urgent.Divert, id) })...))
-	if !clashes && got.Outcome != schema.Rejected && inTurn.Outcome == schema.Rejected {
+	inOwnHold := slices.ContainsFunc(taken, func(s schema.Slot) bool {
+		return slices.ContainsFunc(before.HoldsOn(s.Resource, s.Window), func(h *state.Hold) bool { return h.Site == storySites[urgent.site] })
+	}) // a waiting hold of its own site would keep out only its fallbacks, and gives no covers yet
+	if !clashes && !inOwnHold && got.Outcome != schema.Rejected && inTurn.Outcome == schema.Rejected {
 		return fmt.Sprintf("it is %s with no clash, and would be %s in its turn", outline(got), outline(inTurn))
 	}
 

@@ -68,6 +68,8 @@ func (b *Backlog) sharesRequest(id string, req *Request) (why string) {
 	}
 	if b.othersName(number, id) {
 		return dependsOn(number)
+	} else if former, _ := req.rival(b.Tentative, id); former != "" && b.othersName(former, id) { // its book may have given another number
+		return dependsOn(former)
 	} else if b.hasTopic(numberTopic(number), id) || b.hasTopic(numberTopic(meant), id) || b.movesInto(incident, meant, id) {
 		return "a waiting write may be for its request " + meant
 	}

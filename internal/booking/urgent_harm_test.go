@@ -75,6 +75,14 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 			camp.hurries("u:5", wants("B60-120").numbered("E-1").with(inPine), "queued")
 			camp.hurries("u:6", wants("B60-120").numbered("E-2").with(inPine), "booked B60-120")
 		},
+		"nor one that a cancelled book has named by another's id": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-1"), "booked A60-120")
+			f.do("a:2", cancelOf("a:1"), "applied")
+			camp := f.leave("camp")
+			camp.send("a:3", wants("B60-120").numbered("a:1"), "booked B60-120")
+			camp.send("a:4", cancelOf("a:3"), "applied")
+			camp.hurries("u:1", wants("C60-120").numbered("E-1"), "queued")
+		},
 		"it does not pass the book whose id is its request": func(f *fire) {
 			camp, id := f.leave("camp"), "desk.by="+dispatcher.Name+":1"
 			camp.send(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
