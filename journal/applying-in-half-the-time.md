@@ -6,7 +6,7 @@ An edit with several lines is kept as one item until somebody reads that row's o
 **Figure.** A commit takes 0.51 times as long to apply on the usual mix, 0.58 times on a bad day, and 0.54 times in a mass return. That is 6,300 instructions in a mass return, where it was 12,000.
 **The target of 0.5 is narrowly missed,** and those for a laptop's memory and its join after 10 million commits [by much more](#ten-million-commits).
 
-**We would undo** the short cut if the rules for a booking's row began to change often. It states them a second time, which [we had once got rid of](one-way-to-apply.md). It gains a fifth by itself, and all of this adds 800 lines.
+**We would undo** the short cut if the rules for a booking's row began to change often. It states them a second time, which [we had once got rid of](one-way-to-apply.md). It gained a fifth by itself, and all of this adds 800 lines. [Deleting it later](keeping-the-short-cut.md) cost far more, and the reads of a batch are prefetches again.
 
 ## The problem
 
