@@ -23,6 +23,7 @@ type listWatch struct {
 	list     state.ChangeList
 	sentList bool
 	sentSum  uint64
+	sentPast int
 	sentNews uint64
 }
 
@@ -43,10 +44,19 @@ func (w *listWatch) look(view state.Reader, now schema.Minute) {
 	}
 }
 
+// ages reports whether the list has a change that may be past at the next minute.
+func (w *listWatch) ages() bool {
+	listed := 0
+	for _, n := range w.list.Counts {
+		listed += n
+	}
+	return listed > w.list.Past
+}
+
 // send is given the subscription's count of news from before the look.
 func (w *listWatch) send(out *stream, seen session.Session, news uint64) (err error) {
-	if w.changes && (!w.sentList || w.list.Sum != w.sentSum) {
-		w.sentList, w.sentSum = true, w.list.Sum
+	if w.changes && (!w.sentList || w.list.Sum != w.sentSum || w.list.Past != w.sentPast) {
+		w.sentList, w.sentSum, w.sentPast = true, w.list.Sum, w.list.Past
 		out.follow(seen)
 		err = out.add(client.EventChanges, tallyOf(&w.list))
 	}

@@ -101,12 +101,17 @@ func (f *namedFeed) step(ctx context.Context, out *stream) (more bool, err error
 		f.watcher.turn.Lock()
 		f.lookAt, f.moved = time.Now().Add(lookGapMax), f.node.Moved() // taken first, so that nothing slips in before the wait
 		f.watcher.turn.Unlock()
+		clock := f.reads.clock()
+		nextMinute := time.Now().Add(max(clock.Truncate(time.Minute).Add(time.Minute).Sub(clock), lookGapMin))
 		if err := f.look(ctx, out); err == node.ErrBusy {
 			f.lookAt, f.moved = time.Now().Add(busyGap), nil
 		} else if err != nil && !isBehind(err) {
 			return false, err
 		} else if err == nil && f.owner != nil && !f.stale && len(f.writes)+len(f.bookings) == 0 {
 			f.moved = nil
+		}
+		if f.watch.ages() && nextMinute.Before(f.lookAt) {
+			f.lookAt = nextMinute
 		}
 	}
 	return false, f.sendStatus(out)

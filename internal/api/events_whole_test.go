@@ -118,6 +118,18 @@ func TestAStreamOfChangesTellsOfATellingAndOfAPriority(t *testing.T) {
 	}
 }
 
+func TestAStreamOfChangesTellsWhenOneIsPast(t *testing.T) {
+	s := newVoter(t)
+	w := book("hq:1", "T-1", 1, 2)
+	w.Book.For = "e41"
+	must(s.Submit(t.Context(), w, final))
+	s.server.Lab.adjust(time.Until(hour(2))-time.Minute-2*time.Second, 1)
+	next := follow(t, s, client.Follow{Changes: &client.Filter{Owner: "e41"}})
+	same(t, next().Tally.Past, 0)
+	s.server.Lab.adjust(2*time.Minute, 1)
+	same(t, next().Tally.Past, 1)
+}
+
 func TestAnEditWhoseAnswerWasLostSupersedesNoLaterOne(t *testing.T) {
 	for name, lost := range map[string][]string{"one edit": {"b:1"}, "a batch of several CLIENTs": {"b:1", "c:1", "d"}, "a restart": {"b:1"}} {
 		c, ctx := newCluster(t), t.Context()
