@@ -154,7 +154,7 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 		return removed || group != nil && group.Current(), nil
 	})
 	if err == nil && !removed {
-		err = sh.changeGroup(ctx, commit.Remove, self.Name, nil)
+		err = sh.changeGroup(ctx, commit.Remove, self.Key.String(), nil)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errors.New("the commit group was not seen to remove this voter; that takes a primary")

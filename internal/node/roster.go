@@ -132,7 +132,7 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string, all
 	if err := sh.call(func(*replica.Service) (err error) {
 		r := replica.Reporter{Replica: sh.replica}
 		if group, err = r.Group(); err == nil && (op == commit.Remove || op == commit.RemoveLost) {
-			name, err = membersMeant(name, group.Roster(), r.Keys())
+			name, err = membersMeant(name, group.Roster(), r.MayHaveBeenRemoved)
 		}
 		if err == nil {
 			request, err = group.Admin().Begin(op, name)
@@ -152,18 +152,17 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string, all
 	return err
 }
 
-// membersMeant turns the keys in a list of members into names. A name that a removed voter had won't do,
+// membersMeant turns the keys in a list of members into names. A name that a removed voter may have had won't do,
 // or a request that is made twice would take out the successor.
-func membersMeant(list string, roster commit.Roster, keys []replica.KeyStatus) (string, error) {
+func membersMeant(list string, roster commit.Roster, mayHaveBeenRemoved func(name string) bool) (string, error) {
 	words := strings.Split(list, ",")
 	for i, word := range words {
-		earlier := slices.IndexFunc(keys, func(k replica.KeyStatus) bool { return k.Name == word && k.Removed })
 		for _, v := range roster.Members() {
 			if v.Key.String() == word {
 				words[i] = v.Name
-			} else if v.Name == word && earlier >= 0 {
-				return "", commit.Refusal(fmt.Sprintf("the %s with the key %s has been removed already, and another machine has its name now; "+
-					"to remove that one too, give its key, %s, in place of the name", word, keys[earlier].ID, v.Key))
+			} else if v.Name == word && mayHaveBeenRemoved(word) {
+				return "", commit.Refusal(fmt.Sprintf("a voter that has been removed already may have had the name %s; "+
+					"to remove the one that has it now, give its key, %s, in place of the name", word, v.Key))
 			}
 		}
 	}

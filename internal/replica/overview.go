@@ -157,6 +157,19 @@ func (r Reporter) Keys() (keys []KeyStatus) {
 	return keys
 }
 
+// MayHaveBeenRemoved reports whether a removed voter had a name. The roster has only their keys, and the census has
+// no entry under this replica's own name. So that one may belong to any key whose name is not known.
+func (r Reporter) MayHaveBeenRemoved(name string) bool {
+	names := map[trust.KeyID]string{}
+	for _, k := range r.members.keys {
+		names[k.ID] = k.Name
+	}
+	for _, e := range r.census.Reports() {
+		names[e.Key] = cmp.Or(names[e.Key], e.Name)
+	}
+	return slices.ContainsFunc(r.members.roster.Removed, func(key trust.KeyID) bool { return cmp.Or(names[key], r.Self.Name) == name })
+}
+
 // A FleetEntry is a replica as last heard of.
 type FleetEntry struct {
 	wire.Report

@@ -170,6 +170,20 @@ func TestGroupGrowsAndOutlivesItsFirstVoters(t *testing.T) {
 	l.expectKept(d, e, l.at)
 }
 
+func TestASuccessorRefusesItsOwnRemovalByNameAndCanRetire(t *testing.T) {
+	long.Only(t)
+	a, _, old, _ := threeVoters(t, "camp-1")
+	old.switchOff()
+	a.removes("c")
+	c := a.enrolsVoter("c", "--replace")
+	a.awaitGroup("a b c")
+	c.awaitGroup("a b c")
+	c.refuses("has been removed already", "voters", "remove", "c", "--token", a.token())
+	c.switchOff()
+	c.run("retire")
+	a.awaitGroup("a b")
+}
+
 func TestDeadVoterIsReplaced(t *testing.T) {
 	long.Only(t)
 	a, b, old, l := threeVoters(t, "camp-1")
