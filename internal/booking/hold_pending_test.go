@@ -87,7 +87,7 @@ func TestAnUrgentWriteDoesNotPassACoverOfTimeThatWasGivenBackSince(t *testing.T)
 	equal(t, "once the covered write is final", queues("h7:1", "A", 200), false)
 }
 
-func TestAnUrgentEditDoesNotPassItsAuthorsPlanThatTestsTheBooking(t *testing.T) {
+func TestAnUrgentEditDoesNotPassAPlanThatTestsTheBooking(t *testing.T) {
 	f := newFire(t)
 	f.do("a:1", wants("A60-120"), "booked A60-120")
 	f.do("a:2", wants("C60-120"), "booked C60-120")
@@ -97,7 +97,7 @@ func TestAnUrgentEditDoesNotPassItsAuthorsPlanThatTestsTheBooking(t *testing.T) 
 	for _, c := range []struct {
 		cancel Request
 		queues bool
-	}{{ending("a:1", ana), true}, {ending("a:2", ana), false}, {ending("a:1", dispatcher), false}} {
+	}{{ending("a:1", ana), true}, {ending("a:2", ana), false}, {ending("a:1", dispatcher), true}} {
 		b := Backlog{Committed: f.Tables, Tentative: camp.view, Whole: true, Writes: waiting, Index: new(BacklogIndex), Waiting: func(string) bool { return false }}
 		if _, why := f.rules.AsUrgent(&b, "u:1", &c.cancel); (why != "") != c.queues {
 			t.Errorf("the cancel of %s by %s queues because %q", c.cancel.Booking, c.cancel.By.Name, why)

@@ -27,15 +27,28 @@ func incidentTopic(incident string) string { return "\x00incident " + fold.Key(i
 
 func placeTopic(incident string) string { return "\x00place " + fold.Key(incident) }
 
-// topics returns the request numbers that a write gives, the incidents into which it moves a request or that it registers, and whether it sets a limit.
+func checkTopic(booking string) string { return "\x00check " + booking }
+
+func fillTopic(number string) string { return "\x00fill" + numberTopic(number) }
+
+// topics returns the bookings and the needs that a write checks, the request numbers that it gives, the incidents into which
+// it moves a request or that it registers, and whether it sets a limit.
 func (r *Request) topics() (topics []string) {
+	for _, name := range r.mentioned() {
+		topics = append(topics, checkTopic(name))
+	}
+	for _, v := range r.IfVersions {
+		topics = append(topics, checkTopic(v.Booking))
+	}
 	switch {
 	case r.Op == PutLimit:
 		return []string{limitsTopic}
 	case r.Op == PutIncident:
 		return []string{placeTopic(r.Registration.Name)}
+	case r.IfUnfilled != nil:
+		return append(topics, numberTopic(r.Number), fillTopic(r.Number), checkTopic(r.IfUnfilled.Booking))
 	case r.Op == Book && r.Number != "":
-		return []string{numberTopic(r.Number)}
+		return append(topics, numberTopic(r.Number))
 	case r.Op == Amend && r.Sets&IncidentPart != 0:
 		return []string{incidentTopic(r.Incident)}
 	}
@@ -43,6 +56,13 @@ func (r *Request) topics() (topics []string) {
 		topics = append(topics, r.Steps[i].topics()...)
 	}
 	return topics
+}
+
+// isChecked reports whether a waiting write under another id counts on a booking as it is, or on the need of its request or of its lost part.
+func (b *Backlog) isChecked(booking, id string) bool {
+	row, known := b.Committed.Row(booking)
+	part := b.Committed.LostPart(booking)
+	return b.hasTopic(checkTopic(booking), id) || known && b.hasTopic(fillTopic(numberOf(&row)), id) || part != "" && b.hasTopic(fillTopic(part), id)
 }
 
 // hasTopic reports whether a waiting write under another id has a topic, or one with the same sum.

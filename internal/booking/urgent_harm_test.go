@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -207,4 +208,46 @@ func TestAnUrgentWriteHarmsNoWaitingWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { story(newFire(t)) })
 	}
+}
+
+func TestAnUrgentEditPassesNoWriteThatChecksItsBooking(t *testing.T) {
+	filling := func(request, listed string, hours schema.Window) Request {
+		return wants("C" + fmt.Sprint(hours.Start, "-", hours.End)).byDispatchFor(ana).with(func(r *Request) {
+			r.Number, r.IfUnfilled = request, &Listing{Booking: listed, Hours: []schema.Window{hours}}
+		})
+	}
+	fireStories(t, map[string]func(f *fire){
+		"by its version": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("a:2", wants("B60-120"), "booked B60-120")
+			camp := f.leave("camp")
+			camp.send("hq:1", cancelOf("a:2").from(dispatcher).with(func(r *Request) { r.IfVersions = []Versioned{{"a:1", "a:1"}} }), "applied")
+			camp.hurries("a:3", wants("A60-180").of("a:1"), "queued")
+		},
+		"in another's condition": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("a:2", wants("C60-120"), "booked C60-120")
+			camp := f.leave("camp")
+			camp.send("p:1", planning("s:", when(`stands("a:1")`, wants("B60-120"))).from(dispatcher), "0: [B60-120]")
+			camp.hurries("a:3", cancelOf("a:1"), "queued")
+			camp.hurries("a:4", cancelOf("a:2"), "applied")
+		},
+		"or the need of its request": func(f *fire) {
+			f.do("a:1", wants("A60-120").with(func(r *Request) { r.Number = "E-7" }), "booked A60-120")
+			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("hq:2", filling("E-7", "a:1", schema.Window{Start: 60, End: 120}).in(""), "booked C60-120")
+			camp.hurries("a:2", cancelOf("a:1"), "queued")
+		},
+		"or of its lost part": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("A60-180").of("a:1"), "booked A60-180")
+			f.do("b:1", wants("A120-180").from(ben), "booked A120-180")
+			camp.returns("rejected held")
+			camp = f.leave("camp")
+			camp.send("hq:1", filling("a:2", "a:2", schema.Window{Start: 120, End: 180}).in(""), "booked C120-180")
+			camp.hurries("a:3", cancelOf("a:1"), "queued")
+		},
+	})
 }
