@@ -236,7 +236,8 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	case len(open) > 0 && shown && (status == "refused" && (cause == "unknown_booking" || withPlan) || status == "diverted" && (cause == "cancelled" || withPlan)):
 		s.unsure = s.Write == nil || last(open).unsure
 		s.ask(last(open).booking, last(open).cause)
-	case shown && status == "refused" && !isLost && (cause == "unknown_booking" || withPlan) && !s.lastSpokeOf(id):
+	case shown && status == "refused" && !isLost && (cause == "unknown_booking" || withPlan) && !s.lastSpokeOf(id) &&
+		s.owners[id].Result.Cause == "not_chosen" && len(s.ahead[id]) == 0:
 		s.unsure = s.Write == nil
 		s.ask(id, "not_chosen")
 	}

@@ -40,6 +40,7 @@ type modelBooking struct {
 	askedFor
 	hours
 	status string // active, cancelled, diverted, lost or refused
+	inPlan bool   // its book was not chosen, and no cancel had come ahead
 	part   saying // the last amend that has lost time while it stood
 }
 
@@ -169,6 +170,8 @@ func (m *requestModel) edit(s saying, tookEffect bool) {
 		m.hear(k, s)
 	case m.isOpen(n) && (tookEffect || s.shown && (b.status == "diverted" || b.status == "refused")):
 		s.booking = n.booking
+		m.hear(k, s)
+	case s.shown && b.inPlan && n.booking != s.booking && !slices.ContainsFunc(n.heard, func(o saying) bool { return o.booking == s.booking }):
 		m.hear(k, s)
 	}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** A rejected plan with a release leaves no need, and an amend only replaced a need that was open.
 
-**Fix.** An amend that was shown slots, of a book that is refused, leaves its own need unless the request was withdrawn under that book.
+**Fix.** An amend that was shown slots, of a step that has not taken effect, leaves its own need unless somebody has cancelled that. We first did so for any refused book. Two random tests then found needs under books that were rejected as `archived`, which a camp has forgotten.
 
 **Test.** `TestAnAmendOfABookThatWasRefusedWithItsPlanIsListed`.

@@ -158,7 +158,8 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 		open && shown && (b.status == lost || b.status == refused) && (cause == unknownBooking || withPlan),
 		open && shown && b.status == diverted && (cause == cancelledCause || withPlan):
 		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
-	case shown && b.status == refused && (cause == unknownBooking || withPlan) && old.Booking != b.id:
+	case shown && b.status == refused && (cause == unknownBooking || withPlan) && old.Booking != b.id &&
+		b.made != nil && b.made.Result.Cause == client.NotChosen && !b.cancelled && b.cancelledBy == nil:
 		m.askFor(e, b, key, listedAs(b, client.NotChosen), w.Amend.Needs)
 	}
 }
