@@ -2,7 +2,7 @@
 
 **Decision.** The timesheet marks a paid row `in_doubt` if the log allows that its crew went by another unit, by none, or by another crew or incident. Before, only the hours that were *not* paid had marks.
 
-**Figure.** In [the stories](stories.md), 8 of 100 paid hours have the mark, and the crew had worked two thirds of those just as they are paid. Those stories have far more dark camps and clashes than a fire does, and half of their crews never acknowledge a change.
+**Figure.** In [the stories](stories.md), 8 of 100 paid hours have the mark, and the crew had worked three fifths of those just as they are paid. Those stories have far more dark camps and clashes than a fire does, and half of their crews never acknowledge a change.
 
 **We would undo** it for labels if payroll offices stopped reading marks because there are too many. An agency whose crews hear of every change by radio gets one on all hours after a dispatcher's edit.
 
@@ -27,6 +27,7 @@ The log of a book that a stick has brought is the same as that of a link which c
 | Hold every word until its site next writes in touch. | A truck that writes once a day would be paid for a lost unit for that day, though its link was up and it showed the loss. Not built. |
 | **Hold it only if the crew acknowledges late, and no longer than until its site writes in touch.** | Chosen. A late acknowledgement is a sign that the crew learnt late, whatever the reason. In a camp with a link, somebody's next write ends the hold. |
 
+The hold is only for a crew that has had a word at that site, and not for a handover. Without those conditions the stories paid crews at the office for what a camp had shown somebody else.
 The price is that a crew at a quiet site, which read its change at once and acknowledged it hours later, is paid for the old unit in between. Both units have a mark.
 
 ## A request in two places
@@ -36,3 +37,7 @@ We could always pay only the crew's own booking. But a crew that has read dispat
 ## Closed time
 
 A late release has no hours to list, so "later commits only add listed rows" would have paid in silence for hours that the crew says it didn't work. Closed rows can therefore gain a mark, which may divide a row. Their hours, units, crews and incidents stay.
+
+## What it costs
+
+The package has grown from 1,238 lines to about 1,700. For 300,000 plain bookings it takes 5.1 to 6.1 s and 640 MB, where it took 3.5 to 4.3 s and 510 MB (`BenchmarkASeason`, three alternating runs on a busy machine). A booking with 5,000 edits takes as long as before.

@@ -4,6 +4,8 @@
 
 **Figure.** At d88f53c1, of 50,000 fresh stories, 174 have a difference (0.35%), and in one no limit explains it. **So the goal of under 0.5% is met, and that of no such story is missed by one.** On 0.3.1 it is 7.95% and 7.59%.
 
+[With mishaps and marks](#with-mishaps-toward-041), the last of eight runs had no fault in 50,000.
+
 **We would undo** it if the real replicas made the test too slow or unsteady to run on every change. It would then move into the simulation, and lose HTTP and the export command.
 
 ## The problem
@@ -142,4 +144,44 @@ We did not teach the judge those two limits, since that could only make it loose
 
 ## Not played
 
-Revocations, archives, lost disks, outages, searches, `if_version`, plans of several steps, holds that come into force, level 3, and a server or voter whose clock is wrong. Nothing happens within an hour, so the rules for single minutes are left to the table of the timesheet's own tests.
+Backups and forgotten seasons, files that go back to a camp, outages, searches, `if_version`, plans of several steps, holds that come into force, level 3, and a server or voter whose clock is wrong. Nothing happens within an hour, so the rules for single minutes are left to the table of the timesheet's own tests.
+
+## With mishaps, toward 0.4.1
+
+The stories now also play carried files, a lost disk whose writes are sent again, archives, revocations with a thief, urgent writes, and units that sites add in the dark. `--plain` leaves those out, and the pinned seeds use it. The shares were set before the first run.
+The judge has two more properties. An hour that is paid without a mark must be just what its crew went by, and closed pay must stay as it was. A difference at a limit must also [have a mark](doubtful-pay-has-a-mark.md).
+
+Each run below had new seeds, and is given as it came out. We then mended its faults on its saved logs and records, which takes five seconds for 50,000 stories. A run of 50,000 took about 8 minutes and 1,500 processor-seconds, with 12 clusters at a time.
+
+| run | first seed | stories | with a difference | faults | what the faults were |
+|-|-|-|-|-|-|
+| 1 | 20,000,000 | 4,000 | 67 | 29 | [A resent release for later](bugs/a-resent-release-for-later-became-a-correction.md), [an earlier edit of dispatch](bugs/an-earlier-edit-of-dispatch-undid-the-crews-own.md), four gaps in the new marks, and cases that the new parts of the judge lacked. |
+| 2 | 20,100,000 | 13,000 of 20,000 | 181 | 8 | [A lost first answer](bugs/a-lost-first-answer-was-dated-by-its-resend.md), a pending book's fallback, and a dispatcher's late retry. 14 clusters failed, since an archive is refused for time in which a hold was in force. Those with an archive now have no holds. |
+| 3 | 20,200,000 | 30,000 | 1,219 | 12 | Four were the release for later, whose fix this program lacked. A ticket has only the minute, and a handover passed on a thief's incident. Three were a fast laptop. |
+| 4 | 21,000,000 | 50,000 | 2,401 | 11 | In five, a carried word held for a crew that had never been at its site. One was a request under a dark booking's id, which is mended since. In three a crew's acknowledgement had gone with the disk. |
+| 5 | 22,000,000 | 50,000 | 1,437 | 8 | Five were about the labels and the owner that a handover's site had shown. [One is open](bugs/a-relief-is-not-told-of-an-earlier-incident.md). |
+| 6 | 23,000,000 | 50,000 | 2,240 | 3 | A carried handover, a dark copy of a lost book, and a request's second booking that was only listed. |
+| 7 | 24,000,000 | 50,000 | 2,873 | 6 | Two more such bookings, and a retry under another site's name that passed for a sign of that site. Three were the judge's, as below. |
+| 8 | 25,000,000 | 50,000 | 1,742 | **0** | |
+
+Run 8 had 1,085 stories at the limit of an archive, 482 of a revocation, 75 of `pending`, 52 of two answers and 21 of a carried file, all with marks. In 40 a destroyed answer left hours **without a mark**, and in 28 with one.
+One clean run after 3 to 11 faults in each of the four before it is no proof that the next will be clean. We expect a story or two in 50,000.
+
+Of 100 paid hours, 8 have a mark. The stories with a difference are no longer comparable with those above: most are writes that commit after an archive, which these stories make an hour or two after the time that it closes, while camps are dark.
+
+**Some differences can have no mark,** since the log has no trace of their cause. One is a write that a fast laptop has misdated. The other is an answer that went with a disk, where nobody had its ticket or another copy had committed first. A replica takes no ticket for an id that it knows to be final. Each was in 0 to 41 stories of a run.
+
+**What changed in the judge.** None of it was read by anybody but its author when this was written.
+
+| change | |
+|-|-|
+| Stricter | The two properties, and the demand for a mark. Units are compared in any spelling. A thief's waiting write doesn't count as news that a crew has yet to hear. |
+| New limits, before run 1 | A carried file, a write after its archive, and a crew's own revoked write. The old limits that ask whether a write lies in a dark camp now ask whether that camp is still dark. |
+| After run 1 | The limit of a destroyed answer, which needs no mark. A revocation also excuses a crew that has had word where a thief's write waited. A crew that has only read a waiting change, and then not found the booking elsewhere, counts as never told. |
+| After runs 2 and 3 | A revoked `rewrite` excuses earlier hours. A fast laptop needs no mark. |
+| After runs 4 and 7 | More units than were shown are not "paid twice" after a late correction of closed time, or a thief's amend. They are still reported as paid to nobody's word. Two bookings are final even if the office shows another owner. A retry of a release that is rejected finally while its book is in the dark counts as `pending`, which is what it records. |
+| In the stories | After a lost disk, a crew reads again the bookings of which it had word there. Until then it has not heard all news. |
+
+**A booking's `slots`.** The known issues said that these are wrong in 3 of 1,031 stories, by a script that we no longer have. We compared the final slots with the worked hours in the 12,016 stories of run 5 that have only one crew and no archive or difference.
+Of 7,995 with one book and every answer granted, 9 differed, each after an urgent write that overtook the adding of its unit and so got its fallback. The others, 206 of 4,021, had a second book, a refusal, a `pending` answer or a retry.
+In those 9, and in each of 15 that we read from runs 2 and 3, a commit had decided otherwise than the crew was answered. Slots can't follow the crew there. The time is free for others from that commit on, and the primary doesn't know when the crew will hear. So that entry has moved to [the limits](../spec/limits.md#pay).
