@@ -320,6 +320,11 @@ func (a *agency) befall(event string, names []string) {
 			a.startService(m)
 		}
 	}
+	if event == "cut" { // a link that drops restarts nobody, so the guide's next command finds reads served
+		for _, name := range names {
+			eventually(a.t, func() error { return a.shell(a.machine(name), "emberline status --json", `"ready":true`) })
+		}
+	}
 }
 
 func (a *agency) close() {

@@ -27,6 +27,7 @@ type machine struct {
 	succession   replica.Succession // likewise
 	mark         markFile           // beside the key too
 	counter      commit.Counter     // in its memory
+	rebooted     bool
 	slowUntil    time.Duration
 	slowSync     time.Duration // until then; zero if the disk is erratic
 	space        flush.Space
@@ -126,6 +127,7 @@ func (m *machine) crash() {
 	}
 	if powerCut {
 		m.mark.current, m.checkpoint, m.counter = m.mark.synced, m.olderCheckpoint, commit.Counter{}
+		m.rebooted = true
 	}
 	p.dead, m.process = true, nil
 	m.disk.crash(w.chance)
