@@ -141,6 +141,9 @@ const (
 	sightingGap = 350 * time.Millisecond
 	// owingSilenceMax is longer than a voter lets commits gather.
 	owingSilenceMax = 600 * time.Millisecond
+	// turnRest is how long a camp that has turned from a silent voter bears the next one's silence. The link that it
+	// has left still empties its sockets, and on a thin link that holds up both its request and the first commits.
+	turnRest = 10 * time.Second
 )
 
 // outdated tells a camp that its voter's office is lost, many seconds before the link's silence would. Both voters
@@ -153,7 +156,7 @@ func (r *Router) outdated(p *Peer, now time.Duration) bool {
 		if o.status.Primary != "" && o.status.Primary != p.status.Primary && o.heardAt-p.heardAt >= doubtAfter+p.roundTrip {
 			return true
 		}
-		owes := (p == r.source || p.outdated) && max(p.status.Commit, o.earlier.commit) > r.log.Head().Commit
+		owes := (p == r.source && now >= r.restsUntil || p.outdated) && max(p.status.Commit, o.earlier.commit) > r.log.Head().Commit
 		long := max(now-o.earlier.at, owingSilenceMax+r.slack)
 		return owes && o.far && now-p.heardAt > long && p.Silence != nil && p.Silence() > long
 	})

@@ -30,6 +30,7 @@ type Router struct {
 	parent, source *Peer
 	slack          time.Duration // as of the last Needs
 	fedAt          time.Duration // when a commit last came, or no peer claimed to have one
+	restsUntil     time.Duration // see turnRest
 
 	hops           uint8
 	primary        string
@@ -258,6 +259,9 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 		source = r.chooseSource(now, usable)
 	}
 	if source != r.source {
+		if r.source != nil && r.source.outdated {
+			r.restsUntil = now + turnRest
+		}
 		r.source, r.fedAt = source, now
 	}
 	for _, p := range [...]*Peer{r.parent, r.source} {

@@ -229,6 +229,28 @@ func TestASourceThatOwesCommitsIsLeftOnceOnlyTheStandbyGetsThrough(t *testing.T)
 	}
 }
 
+func TestAHubThatHasJustTurnedBearsItsNewSourcesSilence(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.now = time.Minute
+	onlyHears := func(name string, long time.Duration) {
+		silent, since := d.Source(), d.now
+		silent.Silence = func() time.Duration { return d.now - since }
+		for standby := d.link(name, 1, 1_000_000); d.now-since < long; {
+			d.now += 400 * time.Millisecond
+			d.hear(standby, 1, 1_000_000)
+		}
+	}
+	first := d.link("v1", 1, 1_000_000)
+	onlyHears("v3", 800*time.Millisecond)
+	d.expect("when the first is silent", "v3", "v3")
+	d.Remove(first)
+	onlyHears("v2", turnRest-time.Second)
+	d.expect("when the second is silent at once", "v3", "v3")
+	d.now += time.Second
+	d.hear(d.peers[1], 1, 1_000_000)
+	d.expect("when it stays so", "v2", "v2")
+}
+
 func TestASourceHasAMomentToRecoverFromACut(t *testing.T) {
 	d := newDesk(t, "a-server")
 	source, standby := d.link("v1", 1, 1_000_000), d.link("v3", 1, 1_000_000)
@@ -291,6 +313,19 @@ func TestAPeerThatIsBackedOffIsTheLastChoiceOnEveryLinkUntilItsTimeIsUp(t *testi
 		d.expect("on a new link, beside a longer way", "b1", "b1")
 		d.pass(lasts, d.beaconAt(0))
 		d.expect("when its time is up", name, name)
+	}
+}
+
+func TestANeighboursSteadyLinkDoesNotShowThatTheSatelliteWasUp(t *testing.T) {
+	for bytesPerSecond, blamed := range map[int]bool{6 << 10: false, 1 << 10: true} {
+		d := newDesk(t, "a2")
+		hub := d.link("a1", 2, 0)
+		d.link("a-server", 3, 0).Role = wire.Laptop
+		d.hear(d.peers[1], 2, 0)
+		d.waiting = []bayou.Name{{Stream: 7, Seq: 1}}
+		if d.pass(stallMax+time.Second, func() { d.beaconAt(0)(); d.Carried(bytesPerSecond, d.now) }); hub.BackedOff() != blamed {
+			t.Errorf("at %d bytes a second, backed off is %v", bytesPerSecond, hub.BackedOff())
+		}
 	}
 }
 
