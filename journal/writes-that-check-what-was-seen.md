@@ -18,7 +18,7 @@ Bayou's idea is that each write carries its own check. The dispatcher's tools re
 
 ## Choices within the design
 
-- **A fill compares hours, and not the id under which the request is listed.** A crew that asks again lists the request anew, from a later minute on. By id, that would cost a dark crew a unit that it still needs. So the rule counts the units that are needed in each minute still to come. A request that changes only its kind passes.
+- **A fill compares hours, and not the id under which the request is listed.** A crew that asks again lists the request anew, from a later minute on. By id, that would cost a dark crew a unit that it still needs. So the rule counts the units that are needed in each minute still to come. At first a request that changed only its kind passed, and a tester had a tender sent for a helicopter. Now a request that is listed under another book must also get its kinds. That needs no more bytes, since the fill's own first choices say which kinds it gives.
 - **The check is left out while the listed book has not committed.** An urgent fill passes its camp's backlog, and an office's fill can pass a returning camp's. To make the fill wait for that book would have made urgent fills queue.
 - **A stale divert is a clash, and not `changed`.** A book that is rejected as `changed` leaves no need, and the crew that was to have the unit would be on nobody's list.
 - **A fill with the check is no word, whatever it is rejected for.** A refusal that stands is not judged again, and would have brought the withdrawn request back. At first only a stale fill was none. But then a dispatcher's refused try at other hours made her next try stale, and a try with another kind of unit changed what the request was for.

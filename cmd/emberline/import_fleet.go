@@ -14,7 +14,9 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/exchange"
+	"emberline/internal/fold"
 	"emberline/internal/phrase"
+	"emberline/internal/profile"
 	"emberline/internal/schema/geo"
 )
 
@@ -32,9 +34,12 @@ func (c *importCmd) importFleet(ctx context.Context, d *desk, file exchange.File
 	if err != nil {
 		return err
 	}
-	e := fleetEdit{now: d.reading.Now, positions: c.Positions, merges: d.hasMends(ctx), restates: behind && !c.Stale}
-	if e.restates {
-		fmt.Fprintln(os.Stderr, "STALE: this replica lacks some of what you have seen or written elsewhere, so every cell of the file is written. With --stale, only those are that differ here.")
+	e := fleetEdit{now: d.reading.Now, positions: c.Positions, merges: d.hasMends(ctx)}
+	if behind && !c.Stale {
+		e.restates = d.importsLacking(ctx)
+	}
+	if len(e.restates) > 0 {
+		fmt.Fprintln(os.Stderr, "STALE: this replica lacks an earlier import of yours, so the units which that changed get every cell of this file. With --stale, they get only those that differ here.")
 	} else if behind {
 		warnStale()
 	}
@@ -48,10 +53,13 @@ func (c *importCmd) importFleet(ctx context.Context, d *desk, file exchange.File
 	e.tell()
 	if status, err := d.Status(ctx); err == nil && status.OutOfTouchS > 0 && sum.Unchanged > 0 {
 		fmt.Fprintln(os.Stderr, "This replica is out of touch. A cell that is the same here is not written, so a change that was made to it elsewhere stands.")
+	} else if err == nil && status.Role != "voter" && len(e.writes) == 0 { // it takes some seconds to notice
+		fmt.Fprintln(os.Stderr, "Nothing was written. If this replica has just gone out of touch, a change that was made elsewhere stands.")
 	}
 	line := fmt.Sprintf("All %d resources are already as the file has them.", sum.Resources)
 	if len(e.writes) > 0 {
-		if sum.Last, err = c.send(ctx, d, e.writes); err != nil {
+		sum.Last, err = c.send(ctx, d, e.writes)
+		if d.rememberImport(e.writes); err != nil {
 			return err
 		}
 		if line = fmt.Sprintf("Imported %d resources: %s.", sum.Resources-sum.Unchanged, phrase.State(sum.Last.State)); sum.Unchanged > 0 {
@@ -63,6 +71,28 @@ func (c *importCmd) importFleet(ctx context.Context, d *desk, file exchange.File
 		err = c.awaitUnits(ctx, d, fleet, unsettled, deadline)
 	}
 	return errors.Join(c.print(d, sum, []string{line}), err)
+}
+
+// rememberImport takes writes that have been sent, though maybe not stored.
+func (d *desk) rememberImport(writes []client.Write) {
+	made := profile.Import{Last: writes[len(writes)-1].ID, Units: map[string]bool{}}
+	for _, w := range writes {
+		made.Units[fold.Key(resourceOf(w))] = w.PutResource != nil && !slices.Contains(w.Leave, "in_service")
+	}
+	d.remember(func(p *profile.Profile) { p.AddImport(made) })
+}
+
+// importsLacking merges the Units of the user's imports that the replica is not known to have.
+func (d *desk) importsLacking(ctx context.Context) map[string]bool {
+	units := map[string]bool{}
+	for _, made := range d.profile.Imports {
+		if r, err := d.AllowStale(func() {}).Result(ctx, made.Last, client.Timeout(0)); err != nil || r.ID != made.Last || r.Outcome == client.Pending {
+			for key, service := range made.Units {
+				units[key] = units[key] || service
+			}
+		}
+	}
+	return units
 }
 
 // send returns the last result, or one that is not final.
@@ -96,7 +126,9 @@ type fleetEdit struct {
 	now       time.Time
 	positions bool // as the flag
 	merges    bool // a put can leave the attributes that it doesn't name
-	restates  bool // the replica may lack the user's own later import, so what is the same here may yet be a change
+
+	// restates is from importsLacking. For those units, what is the same here may yet be a change.
+	restates map[string]bool
 
 	writes  []client.Write
 	stay    int      // units that stay where they were seen
@@ -117,8 +149,10 @@ func (e *fleetEdit) add(row exchange.Row, unit *client.Listing) {
 		if sighted {
 			row.Lat, row.Lon, left = unit.Lat, unit.Lon, append(left, "position")
 		}
-		if !e.restates {
+		if service, restates := e.restates[fold.Key(known.ID)]; !restates {
 			row, left = row.Changes(known)
+		} else if !service && row.HasService && row.InService == known.InService {
+			row.HasService, left = false, append(left, "in_service")
 		}
 		if row.HasService && row.InService && !known.InService {
 			e.revived = append(e.revived, known.ID)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"emberline/internal/fold"
 	"emberline/internal/schema"
 	"emberline/internal/state"
 )
@@ -111,8 +112,12 @@ func (r *Request) compareWithSeen(view state.Reader, id string) {
 	}
 }
 
-// fillsAnotherNeed reports whether the request of a book has been withdrawn, or has other hours than were listed.
+// fillsAnotherNeed reports whether the request of a book has been withdrawn, has other hours than were listed, or has been made again for another kind.
 func (r *Request) fillsAnotherNeed(view state.Reader, id string) bool {
+	need := *r.meant
+	if listed, ok := view.Row(r.IfUnfilled.Booking); ok && !need.IsOpen(view.Season().Before) { // the unit may go to another name than has asked for it
+		need = view.Request(need.Number, schema.Labels{Owner: listed.Owner, Incident: need.Incident})
+	}
 	// The need may be in a backlog that this book has passed, as an urgent one does.
 	if s := view.Standing(r.IfUnfilled.Booking); !s.Taken && !s.IsCancelledFor(r.meant.Owner) {
 		return false
@@ -129,7 +134,7 @@ func (r *Request) fillsAnotherNeed(view state.Reader, id string) bool {
 	for _, w := range r.IfUnfilled.Hours {
 		count(w, 1)
 	}
-	for _, s := range r.meant.Asked {
+	for _, s := range need.Asked {
 		count(s.Window, -1)
 	}
 	for _, step := range steps {
@@ -137,13 +142,29 @@ func (r *Request) fillsAnotherNeed(view state.Reader, id string) bool {
 			return true
 		}
 	}
-	return !r.meant.IsOpen(max(r.acceptedMinute(), view.Season().Before))
+	return !need.IsOpen(max(r.acceptedMinute(), view.Season().Before)) || need.Booking != r.IfUnfilled.Booking && r.lacksKindOf(view, need.Asked, now)
+}
+
+// lacksKindOf reports whether a request still needs a kind of unit that none of the book's first choices has.
+func (r *Request) lacksKindOf(view state.Reader, asked []schema.Slot, now schema.Minute) bool {
+	kindOf := func(s schema.Slot) string {
+		if s.Choice != 0 { // a search
+			return s.Resource
+		}
+		unit, _, _ := view.Resource(s.Resource)
+		return unit.Kind
+	}
+	given := r.asked()
+	return slices.ContainsFunc(asked, func(s schema.Slot) bool {
+		kind := kindOf(s)
+		return s.End > now && kind != "" && !slices.ContainsFunc(given, func(g schema.Slot) bool { return fold.Same(kindOf(g), kind) })
+	})
 }
 
 // explainStale words the cause changed for a write that has these checks, or returns "".
 func explainStale(r state.Reader, req *Request) string {
 	if req.Op == Book {
-		return "its request had been withdrawn, or asks for other hours now; look at the unfilled requests again"
+		return "its request had been withdrawn, or asks for other hours or another kind now; look at the unfilled requests again"
 	} else if i := slices.IndexFunc(req.IfVersions, func(v Versioned) bool { return v.hasOtherVersion(r) }); i >= 0 {
 		return "the other booking, " + req.IfVersions[i].Booking + ", has been changed or ended meanwhile; look at both again"
 	}

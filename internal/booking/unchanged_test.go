@@ -66,6 +66,11 @@ func TestAFillNeedsItsRequestAsItWasListed(t *testing.T) {
 		"asked for other hours":    {askAgain("A90-200"), "rejected changed", []string{"E-7 ana A90-200 held"}},
 		"asked for a second unit":  {askAgain("A60-120", "C60-120"), "rejected changed", []string{"E-7 ana A60-120+C60-120 held"}},
 		"asked for the same again": {askAgain("A60-90", "A90-120"), "booked B60-120", nil},
+		"asked for another kind": {func(f *fire) {
+			f.do("hq:1", describing("C", nil).with(func(r *Request) { r.Resource.Kind = "helicopter" }), "applied")
+			f.do("b:2", wants("C10-400").from(ben), "booked C10-400")
+			askAgain("C60-120")(f)
+		}, "rejected changed", []string{"E-7 ana C60-120 held"}},
 		"filled by another": {func(f *fire) {
 			f.do("hq:1", wants("C60-120").filling("a:1", "A60-120"), "booked C60-120")
 		}, "rejected filled", nil},
@@ -248,4 +253,56 @@ func TestBadChecksNameTheirField(t *testing.T) {
 			t.Errorf("got %v, want a fault in %s", fault, c.field)
 		}
 	}
+}
+
+func TestAnEditOfARefusedFillLeavesItsRequest(t *testing.T) {
+	for name, edit := range map[string]struct {
+		write Request
+		shown string
+	}{
+		"cancel":  {ending("hq:1", dispatcher), "applied"},
+		"release": {Request{Op: Release, Booking: "hq:1", At: 90, By: dispatcher}, "applied B60-90"},
+		"amend":   {wants("B70-120").from(dispatcher).of("hq:1").with(func(r *Request) { r.Keep = true }), "booked B70-120"},
+	} {
+		story := func(meanwhile func(*fire), refusal string, after func(*fire)) func(*fire) {
+			return func(f *fire) {
+				leaveUnfilled(f)
+				camp := f.leave("camp")
+				camp.send("hq:1", wants("B60-120").filling("a:1", "A60-120"), "booked B60-120")
+				camp.send("hq:2", edit.write, edit.shown)
+				meanwhile(f)
+				camp.returns(refusal, map[bool]string{true: "applied", false: "rejected unknown_booking"}[name == "cancel"])
+				after(f)
+			}
+		}
+		fireStories(t, map[string]func(*fire){
+			name + " after a withdrawal": story(func(f *fire) { f.do("a:2", ending("a:1", ana), "applied") },
+				"rejected changed", func(f *fire) { f.unfilled() }),
+			name + " after other hours": story(func(f *fire) { f.do("a:2", wants("A200-300").numbered("E-7"), "rejected held") },
+				"rejected changed", func(f *fire) { f.unfilled("E-7 ana A200-300 held") }),
+			name + " after another fill": story(func(f *fire) { f.do("desk:1", wants("C60-120").filling("a:1", "A60-120"), "booked C60-120") },
+				"rejected filled", func(f *fire) {
+					f.do("desk:2", ending("desk:1", dispatcher), "applied")
+					f.unfilled("E-7 ana A60-120 held")
+				}),
+		})
+	}
+}
+
+func TestADispatcherWithdrawsOnlyTheNeedThatSheNames(t *testing.T) {
+	diverted := func(f *fire) {
+		f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+		f.do("hq:1", wants("A10-400").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} }), "booked A10-400")
+	}
+	for _, setUp := range []func(*fire){leaveUnfilled, diverted} {
+		race(t, setUp, func(*fire) {}, ending("a:1", dispatcher), "applied", "applied", func(f *fire) { f.unfilled() })
+		race(t, setUp, func(f *fire) { f.do("a:2", wants("A200-300").numbered("E-7"), "rejected held") },
+			ending("a:1", dispatcher), "applied", "applied", func(f *fire) { f.unfilled("E-7 ana A200-300 held") })
+	}
+}
+
+func TestAFillForAnotherNameChecksTheListedOwnersNeed(t *testing.T) {
+	fill := wants("B60-120").filling("a:1", "A60-120").byDispatchFor(ben)
+	race(t, leaveUnfilled, func(*fire) {}, fill, "booked B60-120", "booked B60-120", func(f *fire) { f.unfilled() })
+	race(t, leaveUnfilled, func(f *fire) { f.do("a:2", ending("a:1", ana), "applied") }, fill, "booked B60-120", "rejected changed", func(f *fire) { f.unfilled() })
 }

@@ -192,7 +192,9 @@ func (p *reading) add(w write) {
 		} else if whole == nil {
 			whole = itemsOf(w, w.request())
 		}
-		whole[i].Was, whole[i].Formerly = c.Was, c.Formerly
+		if whole[i].Formerly = c.Formerly; item.What != Refused { // what that asked for is only in scratch space
+			whole[i].Was = c.Was
+		}
 		if c.Item = whole[i]; c.At < p.Since {
 			continue
 		}

@@ -112,6 +112,21 @@ func TestChooseFillsNoRequestThatHasBeenWithdrawn(t *testing.T) {
 	})
 }
 
+func TestChooseDivertsNothingForARequestThatIsWithdrawnDuringItsQuestion(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1, Level: 5})
+	withdrawn := r.leaveUnfilled("R-1")[0]
+	dispatch := race{r, false, r.newFront(dispatcher, office)}.open("Unfilled")
+	dispatch.press("Choose…")
+	dispatch.enter("#needs [name=resource]", "T-14")
+	dispatch.page.MustEval(`() => document.querySelector('#booking [name=divert]').click()`)
+	dispatch.send()
+	dispatch.sees("dialog", "Hotshots 7")
+	r.write(engine, office, client.Write{Cancel: &client.Cancel{Booking: withdrawn}})
+	dispatch.press("Divert")
+	dispatch.sees(sayings, "The request had been withdrawn or changed")
+	r.expectUnits(engine)
+}
+
 func TestChooseCanTryAgainWithOtherHours(t *testing.T) {
 	r := newRig(t, oneOffice)
 	r.leaveUnfilled("R-1")
@@ -203,6 +218,78 @@ func TestAnIncidentsFormSendsOnlyWhatWasChanged(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRegisteringAnIncidentKeepsThePriorityThatAnotherSiteGaveIt(t *testing.T) {
+	r := newRig(t, oneCamp)
+	dark := race{r, true, r.newFront(dispatcher, engineLaptop)}
+	dispatch := dark.open("Incidents")
+	dark.meanwhile(dispatch, dispatcher, client.Write{PutIncident: &client.PutIncident{Name: "Cedar", Lat: 44, Lon: -121, Priority: 1}})
+	dispatch.press("Register an incident")
+	dispatch.enter("dialog [name=incident]", "Cedar")
+	dispatch.enter("dialog [name=place]", "44.5, -121")
+	dispatch.press("Save")
+	dark.ends(dispatch, "", "^Saved: registering Cedar")
+	dispatch.awaitEmptyOutbox()
+	if got := must(r.at[office].Incidents(t.Context())); len(got) != 1 || got[0].Lat != 44.5 || got[0].Priority != 1 {
+		t.Errorf("the register has %+v", got)
+	}
+}
+
+func TestWithdrawLeavesANeedThatItDidNotShow(t *testing.T) {
+	atOnceAndAcrossAnOutage(t, func(r race) {
+		r.leaveUnfilled("R-1")
+		dispatch := r.open("Unfilled")
+		dispatch.press("Withdraw")
+		dispatch.sees("dialog", "06:00–18:00")
+		r.meanwhile(dispatch, engine, askAgain("R-1", 19, 22))
+		dispatch.press("Yes, withdraw it")
+		r.ends(dispatch, "has been made again meanwhile", "^Saved")
+		dispatch.awaitEmptyOutbox()
+		if open := must(client.Collect(r.at[office].Unfilled(r.t.Context(), client.UnfilledFilter{}))); len(open) != 1 || !open[0].Needs[0].End.Equal(hour(22)) {
+			r.t.Errorf("the unfilled requests are %+v", open)
+		}
+	})
+}
+
+func TestWithdrawEndsNoBookingThatADivertHasMissed(t *testing.T) {
+	r := newRig(t, oneCamp)
+	id := r.write(engine, office, bookingOfAll(need("T-14", 6, 18)))[0].ID
+	dark := race{r, true, r.newFront(dispatcher, engineLaptop)}
+	dispatch := dark.open("Board")
+	dispatch.pick("#board-form [name=day]", theDay.Format("2006-01-02"))
+	dispatch.pressLike("✓ Engine 41")
+	dark.meanwhile(dispatch, engine, client.Write{Amend: &client.Amend{Booking: id, Needs: []client.Need{need("T-31", 6, 22)}}})
+	dispatch.press("Divert T-14")
+	dispatch.enter("#words [name=crew]", "Hotshots 7")
+	dispatch.send()
+	dispatch.sees("dialog", "T-14")
+	dispatch.press("Divert")
+	dispatch.sees("#done", "^Saved")
+	dispatch.press("Unfilled")
+	dispatch.press("Withdraw")
+	dispatch.press("Yes, withdraw it")
+	dark.ends(dispatch, "", "^Saved: withdrawing")
+	dispatch.sees(sayings, "did not work: withdrawing")
+	r.expectHours(theDay, "T-31 6-22")
+}
+
+func TestChooseCanGiveTheUnitToAnotherNameOrIncident(t *testing.T) {
+	for _, field := range []string{"for", "incident"} {
+		t.Run(field, func(t *testing.T) {
+			r := newRig(t, oneOffice)
+			r.leaveUnfilled("R-1")
+			dispatch := race{r, false, r.newFront(dispatcher, office)}.open("Unfilled")
+			dispatch.press("Choose…")
+			dispatch.enter("#needs [name=resource]", "T-31")
+			dispatch.page.MustEval(`(name) => { document.querySelector('#booking').elements[name].value = 'relief'; }`, field)
+			dispatch.send()
+			dispatch.sees("#done", "^Saved")
+			if owner := map[string]string{"for": "relief", "incident": engine}[field]; len(r.bookingsOf(owner)) != 1 {
+				t.Errorf("%s has %+v", owner, r.bookingsOf(owner))
+			}
+		})
+	}
 }
 
 func TestALimitsFormUndoesNobodysChange(t *testing.T) {

@@ -110,8 +110,9 @@ func TestADarkCampClaimsNoMoreThanItKnows(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	office.expect("cancel hq:1 --wait", 0)
 	office.expect("import fleet.csv --wait", 0)
+	camp.expect("import fleet.csv --wait", 0, "out of touch")
 	eventually(t, func() error { // once it has noticed
-		if output, err := camp.command("import fleet.csv --wait").CombinedOutput(); err != nil || !strings.Contains(string(output), "out of touch") {
+		if output, err := camp.command("import fleet.csv --wait").CombinedOutput(); err != nil || !strings.Contains(string(output), "is out of touch") {
 			return fmt.Errorf("%v: %s", err, output)
 		}
 		return nil

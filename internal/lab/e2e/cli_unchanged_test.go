@@ -280,3 +280,72 @@ func TestSlipsInALimitsNameAndAnExportsAreCaught(t *testing.T) {
 	u.expect("limit", 0, `^.*\nflight-day .* 10 hours .*\n$`)
 	u.expect("export units.geojson", 2, "--format fleet")
 }
+
+func TestKeepingNoticesAChangeBeforeTheCommand(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("book T-14 2040-08-03T06:00-18:00 --id hq:1 --for e41 --incident Pine --request E-7 --wait", 0)
+	u.expect("book T-22 2040-08-03T06:00-18:00 --id hq:2 --for e41 --incident Cedar --request E-7 --wait", 0)
+	u.expect("book T-31 2040-08-03T06:00-08:00 --id hq:3 --for e41 --incident Oak --request E-7 --wait", 0)
+	u.expect("release hq:1 --at 2040-08-03T08:00 --id hq:4 --wait", 0)
+	u.expect("cancel hq:2 --keeping hq:1 --wait", 3, "lacks some of the time of hq:2.* --keeping hq:1/hq:4")
+	u.expect("cancel hq:2 --keeping hq:1/hq:1 --wait", 3, "hq:1 has changed")
+	u.expect("show hq:2", 0, "active")
+	u.expect("cancel hq:3 --keeping hq:1 --wait", 0)
+	u.expect("cancel hq:2 --keeping hq:1/hq:4 --wait", 0)
+}
+
+func TestWithdrawingADivertedRequestEndsNothingElse(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, desk := l.as("hq", trust.Admin, "voter-1"), l.as("dana", trust.Dispatcher, campServer)
+	office.expect("book T-14"+thatDay+"--id hq:1 --for e41 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	office.expect("amend hq:1 T-22"+thatDay+"--wait", 0)
+	desk.expect("book T-14"+thatDay+"--divert hq:1/hq:1 --for h7", 0)
+	desk.expect("cancel hq:1", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("show hq:1", 0, `active, final\nHolds +T-22`)
+
+	office.expect("book T-22"+thatDay+"--divert hq:1 --wait", 0)
+	office.expect("book T-22"+thatDay+"--id hq:9 --request hq:1 --for e41 --wait", 3)
+	l.settle()
+	desk.expect("cancel hq:1 --wait", 3, "has been made again.* cancel hq:9")
+}
+
+func TestAnImportBehindItsSessionRestatesOnlyWhatItsUserImported(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u, other, atCamp := l.as("dana", trust.Dispatcher, "voter-1"), l.as("hq", trust.Admin, "voter-1"), " --url "+l.replica(campServer).URL
+	file := func(rows ...string) (text string) {
+		for i, row := range rows {
+			text += fmt.Sprintf("D-%d,dozer,44,-121,%s\n", i+1, row)
+		}
+		return "id,kind,lat,lon,in_service,blade\n" + text
+	}
+	u.importFleet(file("yes,3", "yes,3", "yes,3"))
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	u.importFleet(file("yes,3", "yes,4", "no,3"))
+	other.importFleet(file("no,3", "no,4", "no,3"))
+	u.save("fleet.csv", file("yes,3", "yes,3", "yes,3"))
+	u.expect("import fleet.csv"+atCamp, 0, "STALE", "Imported 2 ")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	u.expect("export --format fleet", 0, "D-1,dozer,44,-121,,no,3\nD-2,dozer,44,-121,,no,3\nD-3,dozer,44,-121,,yes,3\n")
+}
+
+func TestAHandoverNamesTheUnitOfEachLostFill(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, desk := l.as("hq", trust.Admin, "voter-1"), l.as("dana", trust.Dispatcher, campServer)
+	leaveE7Unfilled(office)
+	office.expect("book T-14"+thatDay+"--id hq:3 --for e41 --incident Cedar --request E-8 --wait", 3)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	office.expect("cancel hq:2 --wait", 0)
+	office.expect("cancel hq:3 --wait", 0)
+	desk.expect("fill E-7 T-22", 0)
+	desk.expect("fill E-8 T-31", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("history --since 1h --incident Cedar", 0, `asked for T-22 .* changed\n.*asked for T-31 .* changed\n`)
+}

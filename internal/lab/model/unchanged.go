@@ -37,6 +37,9 @@ func (m *Model) isAsListed(e *client.Entry, listed *client.Listed, meant *bookin
 		return true
 	}
 	w := m.wants[m.keyOf(meant, meant.labels)]
+	if b := m.record(listed.Booking); !w.reaches(m.open) && b.status != noBooking {
+		w = m.wants[m.keyOf(meant, labels{owner: b.owner, incident: meant.incident})]
+	}
 	units := func(hours []client.Hours, at minute) (count int) {
 		for _, h := range hours {
 			if minuteOf(h.Start) <= at && at < minuteOf(h.End) {
@@ -51,6 +54,20 @@ func (m *Model) isAsListed(e *client.Entry, listed *client.Listed, meant *bookin
 			if at = max(at, minuteOf(e.CommittedAt), m.open); units(needed, at) != units(listed.Hours, at) {
 				return false
 			}
+		}
+	}
+	kindOf := func(n client.Need) string {
+		if n.Resource == "" {
+			return m.fleet.fold(n.Else[0].Kind)
+		} else if unit, known := m.fleet.get(n.Resource); known {
+			return m.fleet.fold(unit.Kind)
+		}
+		return ""
+	}
+	for _, n := range w.Needs {
+		given := slices.ContainsFunc(e.Write.Book.Needs, func(g client.Need) bool { return kindOf(g) == kindOf(n) })
+		if w.Booking != listed.Booking && minuteOf(n.End) > max(minuteOf(e.CommittedAt), m.open) && kindOf(n) != "" && !given {
+			return false
 		}
 	}
 	return w.reaches(max(minuteOf(e.AcceptedAt), m.open))

@@ -129,6 +129,11 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outcome client.Outcome, cause client.Cause) {
 	w, at := e.Write, m.labelsOfRequest(was)
 	old, stored := m.wants[m.keyOf(was, at)]
+	if by := authorOf(e).Name; (was.status == refused || was.status == diverted && w.Cancel != nil) && by != was.owner && old.Booking != "" && old.Booking != was.id {
+		if triedHerself := m.record(old.Booking).author == by && b.author != by; w.Cancel == nil || !triedHerself {
+			return
+		}
+	}
 	if was.owner != b.owner && (was.status != lost || old.reaches(m.open) && old.Booking != b.id) {
 		return
 	}

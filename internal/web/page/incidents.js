@@ -22,11 +22,12 @@ function edit(old) {
     const name = old?.name ?? fields.incident.value.trim();
     if (!old && incidentNamed(name)) throw new Error(`${name} is registered already. Choose “Change” in its row.`);
     const [{ lat, lon }, priority] = [placeNamed(fields.place.value), Number(fields.priority.value)];
-    const unchanged = old ? [lat === old.lat && lon === old.lon && 'position', priority === (old.priority ?? 0) && 'priority'].filter(Boolean) : [];
+    const unchanged = old ? [lat === old.lat && lon === old.lon && 'position', priority === (old.priority ?? 0) && 'priority'].filter(Boolean)
+      : priority ? [] : ['priority']; // another site may have registered it too
     if (unchanged.length === 2) return;
     const now = old && await latestOf(old);
     if (old && !now) throw new Error(`${name} has been taken out of the register.`);
-    const left = unchanged.includes('position') ? { lat: now?.lat, lon: now?.lon } : unchanged.length > 0 && { priority: now?.priority };
+    const left = unchanged.includes('position') ? { lat: now?.lat, lon: now?.lon } : unchanged.length > 0 && { priority: now?.priority ?? 0 };
     const result = await attempt({ put_incident: { name, lat, lon, priority, ...left }, leave: left ? ifChecked(unchanged) : undefined }, { about: `${old ? 'changing' : 'registering'} ${name}` });
     if (result?.outcome === 'rejected') throw new Error(`That did not work: ${result.reason}.`);
   });

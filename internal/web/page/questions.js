@@ -48,7 +48,7 @@ function standsInFor(needs, wanted) {
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
-  const [{ write, place, checking: { windows, held, refused, wanted, unfilled, diverts } }] = made;
+  const [{ write, place, checking: { windows, held, refused, wanted, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
   if (held) {
@@ -56,7 +56,6 @@ async function agreed(made) {
     return spared && [spared];
   }
   if (wanted && !await standsInFor(write.book.needs, wanted)) return null;
-  if (unfilled && !(await stillListed([unfilled])).length) throw new Error(STALE_FILL);
   const answer = refused && await askIfAnotherTry(refused);
   if (refused && !answer) return null;
   if (answer === IN_ITS_PLACE) write.book.request = refused.request;
@@ -67,7 +66,7 @@ async function agreed(made) {
 
 // A question that was left open is no consent, even if a later check finds nothing to ask.
 async function agreedAtLast(made) {
-  const [{ write, about, checking: { asked } }] = made;
+  const [{ write, about, checking: { asked, unfilled } }] = made;
   const what = made.length > 1 ? `${about}, and ${made.length - 1} more` : about;
   if (asked && !await ask('Do you still want this?', `A question about ${what} was left open, in another tab or when the page was closed. Nothing has been sent.`, 'Yes, go on', 'No, drop it')) return null;
   if (asked && !entries().some((entry) => entry.write.id === write.id && entry.checking)) {
@@ -76,7 +75,9 @@ async function agreedAtLast(made) {
   }
   const note = () => noteAsked(write.id);
   addEventListener('asking', note);
-  return agreed(made).finally(() => removeEventListener('asking', note));
+  const writes = await agreed(made).finally(() => removeEventListener('asking', note));
+  if (writes && unfilled && !(await stillListed([unfilled])).length) throw new Error(STALE_FILL); // last, since a question may be open for long
+  return writes;
 }
 
 // confirm takes writes that have their ids, each as [write, details]. It returns them for the caller to submit, or null.

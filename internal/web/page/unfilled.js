@@ -1,7 +1,7 @@
 // @ts-check
 // The requests that got no unit, each with the replica's offer. A dispatcher sees everybody's, and a crew its own.
-/** @import { Diversion, Need, Offer, Offers, UnfilledPage } from 'api' */
-import { get } from './api.js';
+/** @import { Diversion, Need, Offer, Offers, Unfilled, UnfilledPage } from 'api' */
+import { find, get, getAll } from './api.js';
 import { badge } from './badge.js';
 import { status } from './banner.js';
 import { tagWords, wishesOf } from './capable.js';
@@ -38,7 +38,7 @@ const keep = () => sessionStorage.setItem(KEPT_KEY, JSON.stringify({ filters: [.
 
 /**
  * nameOf is the same after a refused try, which lists the request under another book.
- * @param {Offer} offer
+ * @param {Unfilled} request
  */
 const nameOf = ({ owner, incident, request }) => JSON.stringify([owner, fold(incident), fold(request)]);
 
@@ -88,12 +88,22 @@ function choose(offer) {
   book(slots, { request, wanted: needs, unfilled: offer, crew, incident, note, for: owner === user.name ? undefined : owner });
 }
 
-/** @param {Offer} request */
+/**
+ * withdraw names the version of another's booking, since that may hold a unit by the time the cancel commits.
+ * @param {Offer} request
+ */
 async function withdraw(request) {
-  const what = needWords(request.needs);
+  const [what, { booking, owner }] = [needWords(request.needs), request];
+  const ended = owner !== user.name && await find('bookings', booking);
+  const version = owner === user.name ? undefined : ['diverted', 'cancelled'].includes(ended?.status) ? ended.version : booking;
   const effect = request.owner === user.name ? 'It will no longer be listed for dispatch.' : `No unit will be sent for it, and ${request.owner} is told.`;
   if (!await ask('Withdraw this request?', `${crewOf(request)} asked for ${what}. ${effect} ${radioWords(status)}`, 'Yes, withdraw it', 'Keep it')) return;
-  await perform({ cancel: { booking: request.booking } }, { about: `withdrawing the request for ${what}` });
+  const result = await perform({ cancel: { booking, if_version: version } }, { about: `withdrawing the request for ${what}` });
+  /** @type {Unfilled[]} */
+  const listed = version && result?.outcome === 'applied' ? await getAll('/v1/unfilled', 'requests', { owner }).catch(() => []) : [];
+  if (!listed.some((other) => nameOf(other) === nameOf(request))) return;
+  clearDone();
+  throw new Error('That request has been made again meanwhile, so it stays listed. Look at it once more.');
 }
 
 /** @param {Offer[]} offers */
