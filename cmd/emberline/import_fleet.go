@@ -36,7 +36,7 @@ func (c *importCmd) importFleet(ctx context.Context, d *desk, file exchange.File
 	}
 	e := fleetEdit{now: d.reading.Now, positions: c.Positions, merges: d.hasMends(ctx)}
 	if behind && !c.Stale {
-		e.restates = d.importsLacking(ctx)
+		e.restates, e.resets = d.importsLacking(ctx), c.Positions
 	}
 	if len(e.restates) > 0 {
 		fmt.Fprintln(os.Stderr, "STALE: this replica lacks an earlier import of yours, so the units which that changed get every cell of this file. With --stale, they get only those that differ here.")
@@ -129,6 +129,7 @@ type fleetEdit struct {
 
 	// restates is from importsLacking. For those units, what is the same here may yet be a change.
 	restates map[string]bool
+	resets   bool // so may any position, since the replica may lack the user's own move
 
 	writes  []client.Write
 	stay    int      // units that stay where they were seen
@@ -153,6 +154,9 @@ func (e *fleetEdit) add(row exchange.Row, unit *client.Listing) {
 			row, left = row.Changes(known)
 		} else if !service && row.HasService && row.InService == known.InService {
 			row.HasService, left = false, append(left, "in_service")
+		}
+		if e.resets && !sighted {
+			left = slices.DeleteFunc(left, func(field string) bool { return field == "position" })
 		}
 		if row.HasService && row.InService && !known.InService {
 			e.revived = append(e.revived, known.ID)

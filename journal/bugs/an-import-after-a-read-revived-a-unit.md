@@ -8,6 +8,6 @@
 
 **Fix.** The home remembers which units its last 16 imports changed. Only those of an import that the replica lacks are restated, and `in_service` only if that import set it. An import that writes nothing away from a voter now also warns in the seconds before the camp knows that it is cut off.
 
-**Cost.** The session's file grows by the ids of those units. A restated unit still gets the file's kind, tags and attributes.
+**Cost.** The session's file grows by the ids of those units. A restated unit still gets the file's kind, tags and attributes. `TestAnImportBehindTheSessionDropsNoRow` had a plain import undo its user's own `move`, which it doesn't do at an office. It now asks that of `--positions`, and checks where the unit ends.
 
 **Test.** `TestAnImportBehindItsSessionRestatesOnlyWhatItsUserImported`, `TestADarkCampClaimsNoMoreThanItKnows`.

@@ -263,5 +263,12 @@ func TestAnImportBehindTheSessionDropsNoRow(t *testing.T) {
 	u.importDozers()
 	l.must(l.Cut("camp-1"))
 	u.expect("move D-1 45,-120 --wait", 0)
-	u.expect("import fleet.csv --url "+l.replica(campServer).URL, 0, "Imported 3")
+	atCamp := " --url " + l.replica(campServer).URL
+	u.expect("import fleet.csv"+atCamp, 0, "STALE", "Nothing was written") // as at the office, the unit stays where it was seen
+	u.expect("import fleet.csv --positions"+atCamp, 0, "Imported 3")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	if shown := u.output("show D-1"); strings.Contains(shown, "-120.0000") {
+		t.Errorf("D-1 is not back:\n%s", shown)
+	}
 }
