@@ -57,6 +57,7 @@ A seed had one story in the first four rows. It now has 2 for each half of prope
 | 4,000 from 300,000 and 310,000 | not run; not run; 3; 0 of 2,000 | The sixth bug, and the site's own hold twice. |
 | 4,000 from 400,000 and 410,000 | not run; not run; 0; not run | |
 | 2,000 from 500,000 | 0; 0; 0; 0 | |
+| 2,000 from 600,000, with `if_versions` and `if_unfilled` | 0; 0; 0; 0 | A tester had found first that an urgent edit passed such checks, since the stories lacked them. |
 
 ## Can they fail?
 

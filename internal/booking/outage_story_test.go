@@ -117,10 +117,12 @@ func (s *storyteller) book(by schema.Author) Request {
 	like := oneOf(s.Rand, nil, s.earlierBook(dispatcher))
 	if r.Needs = s.needsLike(like); like != nil && s.one(8) {
 		r.Number, r.Incident = like.id, like.Incident
+		setIf(&r.IfUnfilled, &Listing{Booking: like.id, Hours: []schema.Window{like.Needs[0].Window}}, s.one(2))
 	}
 	if by.Rights > schema.Crew {
 		if r.For = oneOf(s.Rand, "", ana.Name, ben.Name); like != nil && !s.one(3) {
 			r.Divert = []string{like.id}
+			setIf(&r.IfVersions, []Versioned{{like.id, like.id}}, s.one(3))
 		} else if s.one(6) {
 			r.Divert = []string{"hold-" + oneOf(s.Rand, storySites...)}
 		}
@@ -142,6 +144,9 @@ func (s *storyteller) step(by schema.Author) (r Request) {
 		r = releaseOf(b.id, oneOf(s.Rand, 0, b.Needs[0].Start+20, b.Needs[0].End-10))
 	default:
 		r = cancelOf(b.id)
+		if kept := s.earlierBook(by); kept != nil && kept.id != b.id && s.one(4) {
+			r.IfVersions = []Versioned{{kept.id, kept.id}}
+		}
 	}
 	setIf(&r.IfVersion, r.Booking, s.one(6))
 	setIf(&r.Override, "lives at risk", by.Rights > schema.Crew && len(r.Needs) > 0 && s.one(12))
@@ -435,6 +440,8 @@ func worded(r *Request) string {
 	say(r.At != 0, "at %d", r.At)
 	say(r.Divert != nil, "divert %v", r.Divert)
 	say(r.IfVersion != "", "if_version")
+	say(r.IfVersions != nil, "if_versions %v", r.IfVersions)
+	say(r.IfUnfilled != nil, "if_unfilled")
 	say(r.Override != "", "override")
 	say(r.Keep, "keep")
 	say(r.Resource.ID != "", "%v %v", r.Resource, r.Window)
