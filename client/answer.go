@@ -167,6 +167,7 @@ type Entry struct {
 	Site        string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
 	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
 	MadeAt      time.Time   `json:"made_at,omitzero" doc:"The minute in which an edit was made, if this copy was accepted in another. Absent from /v1/results."`
+	Waited      bool        `json:"waited,omitzero" doc:"made_at is the client's word, and no earlier copy's. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
 	Urgent      bool        `json:"urgent,omitzero" doc:"This copy of a book or an amend was sent as urgent. Absent from /v1/results."`
 	Retry       bool        `json:"retry,omitzero" doc:"The client declared this copy to be a retry. Absent from /v1/results."`

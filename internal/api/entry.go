@@ -40,7 +40,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	sending := request.Sending()
 	e.Retry, e.WaitSeconds = sending.Retry, uint32(sending.Wait/time.Second)
 	if request.Made != 0 {
-		e.MadeAt = request.Made.Time()
+		e.MadeAt, e.Waited = request.Made.Time(), !request.Ticketed
 	}
 	if e.Outdated = request.Outdated; answeredOtherwise(request) {
 		e.Answered = ShownAsSent(request, request.Answer())

@@ -27,6 +27,20 @@ func TestAResentReleaseCountsFromItsFirstCopy(t *testing.T) {
 	checkSheet(t, "in a plan", &sheet, "Cedar A6-7")
 }
 
+func TestAnEditThatWaitedToBeSentCountsFromThenOnlyForItsAuthor(t *testing.T) {
+	late := func(w client.Write, by, owner, holds string) logged {
+		return logged{Write: w, by: by, owner: owner, site: "camp", firstMade: 8, waited: true, made: 12, shown: holds, holds: holds}
+	}
+	heard := logged{Write: seen, shown: "A6-12", made: 12}
+	own := logged{Write: book, by: "hq", owner: "hq", site: "camp", made: 1, shown: "A6-18", holds: "A6-18"}
+	check(t, 0, map[string]sample{
+		"a dispatcher's cancel":  {[]logged{booked, late(cancel, "hq", "", "A6-12"), heard}, "Cedar A6-12"},
+		"a dispatcher's release": {[]logged{booked, late(release, "hq", "", "A6-12"), heard}, "Cedar A6-12"},
+		"the crew's":             {[]logged{booked, late(cancel, "", "", "A6-8")}, "Cedar A6-8"},
+		"of her own booking":     {[]logged{own, late(cancel, "hq", "hq", "A6-8")}, "Cedar A6-8 hq"},
+	})
+}
+
 // planOf makes a plan of alternatives whose steps are the writes of some entries. If it is applied, the last one is.
 func planOf(outcome client.Outcome, alternatives ...[]*client.Entry) *client.Entry {
 	plan := *alternatives[0][0]

@@ -102,6 +102,11 @@ func (t *Sheet) Follow(entry *client.Entry) {
 		t.records, t.fates, t.inTouch = map[string]*record{}, map[string]client.Result{}, map[string][]minute{}
 		t.fleet = fleet{map[string]*unit{}, map[string]*unit{}, map[string]*slot{}}
 	}
+	if entry.Waited && !t.isOwners(entry) { // no crew can have been shown it while it waited to be sent
+		sent := *entry
+		sent.MadeAt = sent.AcceptedAt
+		entry = &sent
+	}
 	// A retry at another site can have the first copy's site, so it counts from its making.
 	commit, signs := wordOf(entry), t.inTouch[entry.Site]
 	if entry.CommittedAt.Sub(commit.made) <= promptly && (signs == nil || signs[len(signs)-1] < commit.committed) {
@@ -127,6 +132,15 @@ func (t *Sheet) Follow(entry *client.Entry) {
 	for _, s := range entry.Bookings {
 		t.takeRow(entry, commit, s)
 	}
+}
+
+// isOwners reports whether a write is a crew's, or has changed its author's bookings and no others.
+func (t *Sheet) isOwners(e *client.Entry) bool {
+	anothers := func(s client.Stated) bool {
+		b := t.records[s.ID]
+		return b == nil || len(b.rows) == 0 || b.rows[len(b.rows)-1].labels[owner] != e.By.Name
+	}
+	return e.By == nil || e.By.Rights == "crew" || len(e.Bookings) > 0 && !slices.ContainsFunc(e.Bookings, anothers)
 }
 
 // partsOf returns an entry's write, or the steps of its plan. A duplicate shares the rejection of the copy that has its id,

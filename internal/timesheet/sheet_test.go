@@ -47,6 +47,7 @@ type logged struct {
 	crew, owner       string
 	labelsFrom        time.Time
 	retry             bool
+	waited            bool   // firstMade is by its client, and not by a ticket
 	waits             uint32 // seconds
 	bare, undated     bool   // the log lacks its request, or its times
 }
@@ -55,7 +56,7 @@ func (l logged) entry(n int) *client.Entry {
 	id, by := cmp.Or(l.booking, "b"), client.Author{Name: cmp.Or(l.by, "e41"), Rights: "crew"}
 	e := &client.Entry{
 		Write: &l.Write, Lines: l.lines, By: &by, Site: cmp.Or(l.site, "camp"), AcceptedAt: oClock(l.made), CommittedAt: oClock(max(l.made, l.committed)),
-		Retry: l.retry, WaitSeconds: l.waits,
+		Retry: l.retry, Waited: l.waited, WaitSeconds: l.waits,
 		Shown:  &client.Shown{Outcome: cmp.Or(l.answer, client.Applied), Slots: hours(l.shown)},
 		Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied, Cause: l.cause, Slots: hours(l.holds)},
 	}

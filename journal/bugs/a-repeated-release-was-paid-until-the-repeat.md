@@ -12,7 +12,7 @@
 |-|-|
 | The clock was set between the tries. | The wait is the lesser of what the wall clock and the machine's uptime say. The difference of two uptimes is never more than has passed, even across a reboot, so no id of the boot is needed. |
 | Another command under the id took its time. | Only the very same write is dated. |
-| A dispatcher's repeat took hours that the crew had worked. | The rules take no time before its acceptance from an edit that is not the owner's. |
+| A dispatcher's repeat took hours that the crew had worked. | The rules take no time before its acceptance from an edit that is not the owner's. The timesheet [still did](a-dispatchers-repeat-unpaid-worked-hours.md). |
 | Release 0.3.0 refused the parameter. | That release no longer runs beside this one. |
 
 **Cost.** After a reboot the repeat counts from later than its first try, and pays too much as before. `--at` avoids that. The uptime is read in three ways, and only Linux's was run.
