@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,8 +48,7 @@ type tracker struct {
 const (
 	moveMetresDefault = 5000 // see report.matters
 
-	// A report that is dated further from this replica's clock can't be put in order among the true ones.
-	reportAheadMax, reportAgeMax = 5 * time.Minute, 30 * 24 * time.Hour
+	reportAgeMax = 30 * 24 * time.Hour // an older report is from a receiver that has lost its date
 
 	noFixMetres = 1000 // from 0,0
 
@@ -114,10 +114,10 @@ func arrivalsIn(c *call, now time.Time, answer *client.Reported) (sound []arriva
 			drop(answer, name, p.Detail)
 		case place.IsWithin(noFixMetres, geo.Point{}):
 			answer.NoFix = append(answer.NoFix, name)
-		case at.After(now.Add(reportAheadMax)) || at.Before(now.Add(-reportAgeMax)):
+		case at.Before(now.Add(-reportAgeMax)):
 			drop(answer, name, fmt.Sprintf("at: is %s, and this replica's clock says %s", at.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)))
 		default:
-			sound = append(sound, arrival{name, sighting{place, uint32(at.Unix())}})
+			sound = append(sound, arrival{name, sighting{place, uint32(min(at.Unix(), math.MaxUint32))}})
 		}
 	}
 	return sound, nil

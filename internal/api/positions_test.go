@@ -42,9 +42,11 @@ func TestOnlyAUnitThatHasGoneFarIsMoved(t *testing.T) {
 
 	// A clock that is far ahead must not keep out the later reports.
 	same(t, moves(seen("T-2", 1.2, 100_000)), 0)
-	if at := must(s.FleetMap(t.Context(), "")).Features[1].Properties.SeenAt; at.After(time.Now()) {
+	if at := must(s.FleetMap(t.Context(), "")).Features[1].Properties.SeenAt; at.After(s.server.Lab.Now()) {
 		t.Errorf("T-2 was seen at %v", at)
 	}
+	s.report(seen("T-2", 3, 73))
+	same(t, s.places(2), [2]float64{1, 3})
 	same(t, must(feed.ReportPositions(t.Context(), []client.Move{seen("T-9", 0, 0), {Resource: "T-3"}})), client.Reported{Unknown: []string{"T-9"}, NoFix: []string{"T-3"}})
 	const good = `{"resource": "T-3", "lat": 45, "lon": -121}`
 	s.raw("POST /v1/positions", `{"positions": [`+strings.Repeat(good+",", client.BatchMax)+good+`]}`).want(t, http.StatusRequestEntityTooLarge, "positions")

@@ -18,7 +18,8 @@ const (
 	// second, or the units that shuttle round a fire would write all day.
 	longWayWait, shortWayWait = 10 * time.Minute, time.Hour
 
-	speedMax = 340 // metres a second, which is that of sound
+	// A report that is dated further ahead of this replica's clock can't be put in order among the others, and counts as made on arrival.
+	reportAheadMax = 5 * time.Minute
 
 	// A replica looks this often for the reports that have fallen due, and less often at those that only another's write can have made due.
 	dueEvery, allDueEvery = time.Second, time.Minute
@@ -41,8 +42,10 @@ type reporter struct {
 type report struct {
 	sighting        // which is dated no later than its arrival, and not at all once it has been overruled
 	sent     uint32 // the time that it gave, by which a tracker's reports are ordered even if its clock is fast
+	farAhead uint32 // the last time given that was beyond reportAheadMax, by which its repeat is known
 	from     *reporter
 	beside   sighting // what was recorded at the last look
+	since    uint32   // when that was first seen here, or zero if a report has put it there
 	dueAt    uint32   // when one of this unit's reports was last recorded for its age
 }
 
@@ -60,16 +63,16 @@ func (r report) matters(seconds int64) bool {
 		return false
 	}
 	metres, least := int64(r.place.Vector().DistanceTo(r.beside.place.Vector()).Metres()), int64(r.from.least)
-	impossible := metres > speedMax*int64(r.at-r.beside.at) // one of the two is false, and to wait would protect the earlier
-	return metres >= least && waited >= shortWayWait || metres >= 3*least && (waited >= longWayWait || impossible)
+	return metres >= least && waited >= shortWayWait || metres >= 3*least && waited >= longWayWait
 }
 
 // isDue reports whether it should be recorded because no other has followed it, as when a unit is parked and its tracker sleeps.
 // All the reports of a feed that runs late look so, and dueAt keeps those from flooding the log.
+// It never replaces what may be a later correction, since that need not say when it was made.
 func (r report) isDue(now uint32) bool {
 	const wait = int64(longWayWait / time.Second)
 	age := int64(now) - int64(r.at)
-	return age >= wait && int64(now)-int64(r.dueAt) >= wait && r.matters(age)
+	return r.at >= r.since && age >= wait && int64(now)-int64(r.dueAt) >= wait && r.matters(age)
 }
 
 // latestOf returns a unit's report, which is empty if there is none from a token that is not revoked. The caller holds the lock.
@@ -81,31 +84,50 @@ func (t *tracker) latestOf(id string, barred *auth.Barred) report {
 }
 
 // look has a report take note of what is recorded now.
-func (r *report) look(recorded sighting) {
+func (r *report) look(recorded sighting, now uint32) {
 	if !r.outranks(recorded) {
 		r.at = 0 // it is kept, so that its repeat is known for one
+	}
+	if recorded.place == r.place {
+		r.since = 0
+	} else if recorded != r.beside {
+		r.since = now
 	}
 	r.beside = recorded
 }
 
+// take puts a report that has just come in the place of this one, unless it is a repeat or is older.
+func (r *report) take(s sighting, from *reporter, now uint32) {
+	switch {
+	case s.at == r.farAhead:
+	case int64(s.at)-int64(now) > int64(reportAheadMax/time.Second):
+		r.sighting, r.sent, r.farAhead = sighting{s.place, now}, now, s.at
+	case s.at < r.sent:
+		return
+	case s.at > r.sent || s.place != r.place:
+		r.sighting, r.sent = sighting{s.place, min(s.at, now)}, s.at
+	}
+	r.from = from // whose token or distance may be new
+}
+
 // keep takes the reports of one request, and returns the units that are to be moved, and where to.
 func (t *tracker) keep(reports []arrival, recorded map[string]sighting, from *reporter, now uint32) map[string]sighting {
+	newest := map[string]sighting{}
+	for _, a := range reports {
+		if a.at >= newest[a.id].at {
+			newest[a.id] = a.sighting
+		}
+	}
 	barred := t.reads.node.Barred()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	far := map[string]sighting{}
-	for _, a := range reports {
-		r := t.latestOf(a.id, barred)
-		earlier := r.at
-		if r.look(recorded[a.id]); a.at > r.sent || a.at == r.sent && a.place != r.place {
-			r.sighting, r.sent, r.from = sighting{a.place, min(a.at, max(now, earlier+1))}, a.at, from
-		} else if a.at == r.sent {
-			r.from = from // whose token or distance may be new
-		}
-		if t.latest[a.id] = r; r.matters(int64(r.at) - int64(r.beside.at)) {
-			far[a.id] = r.sighting
-		} else {
-			delete(far, a.id)
+	for id, s := range newest {
+		r := t.latestOf(id, barred)
+		r.look(recorded[id], now)
+		r.take(s, from, now)
+		if t.latest[id] = r; r.matters(int64(r.at) - int64(r.beside.at)) {
+			far[id] = r.sighting
 		}
 	}
 	return far
@@ -148,7 +170,7 @@ func (t *tracker) recordDue(ctx context.Context, all bool) {
 		r := t.latest[id]
 		if _, known := recorded[id]; !known {
 			r.at = 0
-		} else if r.look(recorded[id]); r.isDue(now) {
+		} else if r.look(recorded[id], now); r.isDue(now) {
 			if r.dueAt = now; due[r.from] == nil { // if the write fails, it falls due again
 				due[r.from] = map[string]sighting{}
 			}

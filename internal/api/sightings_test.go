@@ -1,14 +1,18 @@
 package api
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -116,31 +120,111 @@ func TestACorrectionOrARevocationEndsAReport(t *testing.T) {
 
 func TestABadReportIsNamedAndStopsNoOther(t *testing.T) {
 	s := track(newCluster(t))
-	wild := s.seen("T-2", 0, 0)
-	wild.Lon *= -1
-	for _, bad := range []client.Move{wild, s.seen("T-2", 50, 60), s.seen("T-2", 50, -1024*7*24*60), s.seen("T-2", 50, -200*24*60), {Resource: "T-2", Lat: 44, Lon: -271.5}} {
-		same(t, droppedOf(s.report(bad, s.seen("T-2", 2, -1))), []string{"T-2"})
-		same(t, s.places(2), [2]float64{1, 2})
+	const unit = `{"resource": "T-2", `
+	var minute time.Duration
+	for bad, want := range map[string][2]string{ // the name, and a part of the reason
+		unit + `"lat": 44, "lon": 121.31}`:                                                          {"T-2", "km"},
+		unit + `"lat": 45, "lon": -121, "at": "2007-05-01T00:00:00Z"}`:                              {"T-2", "at:"},
+		unit + `"lat": 45, "lon": -121, "at": "` + s.minute(-200*24*60).Format(time.RFC3339) + `"}`: {"T-2", "at:"},
+		unit + `"lat": 45, "lon": -121, "at": ""}`:                                                  {"T-2", "at:"},
+		unit + `"lat": 44, "lon": -271.5}`:                                                          {"T-2", "lon:"},
+		unit + `"lon": 1}`:                                                                          {"T-2", "lat:"},
+		`{"lat": null, "lon": null, "resource": "T-2"}`:                                             {"T-2", "lat:"},
+		`null`: {"", "resource:"},
+		`7`:    {"", "resource:"},
+		`{"resource": "", "lat": 45, "lon": -121}`:                                               {"", "resource:"},
+		`{"resource": "T-2\u009b", "lat": 45, "lon": -121}`:                                      {"", "resource:"},
+		`{"resource": "` + strings.Repeat("x", booking.NameMax+1) + `", "lat": 45, "lon": -121}`: {"", "resource:"},
+	} {
+		// Each request has good reports of its own, before the bad one and after it.
+		minute += 10
+		s.setClock(minute)
+		km := 2 * float64(minute)
+		good := func(id string) string { return string(must(json.Marshal(s.seen(id, km, minute)))) }
+		reply := s.raw("POST /v1/positions?wait=committed", `{"positions": [`+good("T-1")+","+bad+","+good("T-3")+`]}`)
+		reply.want(t, http.StatusOK, "")
+		var answer client.Reported
+		if err := json.Unmarshal([]byte(reply.text), &answer); err != nil || len(answer.Dropped) != 1 || answer.Dropped[0].Resource != want[0] || !strings.Contains(answer.Dropped[0].Reason, want[1]) {
+			t.Errorf("%s gets %s (%v)", bad, reply.text, err)
+		}
+		same(t, [][2]float64{s.places(1), s.places(2), s.places(3)}, [][2]float64{{km, km}, {1, 1}, {km, km}})
 	}
 	same(t, s.report(client.Move{Resource: "T-2", Lat: 0.000001}).NoFix, []string{"T-2"})
 
-	for _, bad := range []string{`{"lat": null, "lon": null, "resource": "T-9"}`, `{"resource": "T-9", "lon": 1}`, `{"resource": "T-9", "lat": 44, "lon": -121, "at": ""}`, `null`, `7`,
-		`{"resource": "", "lat": 45, "lon": -121}`, `{"resource": "T-1\u009b", "lat": 45, "lon": -121}`, `{"resource": "` + strings.Repeat("x", booking.NameMax+1) + `", "lat": 45, "lon": -121}`} {
-		answer := s.raw("POST /v1/positions?wait=committed", `{"positions": [`+bad+`, {"resource": "T-1", "lat": 45, "lon": -121.31}]}`)
-		answer.want(t, http.StatusOK, "")
-		name := map[bool]string{true: "T-9"}[strings.Contains(bad, "T-9")]
-		if !strings.Contains(answer.text, `"dropped":[{"resource":"`+name+`"`) {
-			t.Errorf("%s gets %s", bad, answer.text)
-		}
-		same(t, s.places(1), [2]float64{110, 110})
-	}
+	s.report(s.seen("T-2", 50, -200*24*60), client.Move{Resource: "T-2", Lat: 44, Lon: 121.31}, s.seen("T-2", 2, minute-1))
+	same(t, s.places(2), [2]float64{1, 2})
 	s.raw("POST /v1/positions", `{"positions": [{"resource": "T-1", "lat": 45, "lng": -121}]}`).want(t, http.StatusBadRequest, "positions[0].lng")
+}
+
+func TestAFeedIsFollowedHoweverFastItsClockIs(t *testing.T) {
+	s := track(newCluster(t))
+	first := []client.Move{s.seen("T-1", 50, 60), s.seen("T-1", 30, 21), s.seen("T-2", 50, 6), s.seen("T-3", 50, 200*365*24*60)}
+	s.report(first...)
+	same(t, [][2]float64{s.places(1), s.places(2), s.places(3)}, [][2]float64{{50, 50}, {50, 50}, {50, 50}})
+	s.setClock(10)
+	s.report(s.seen("T-1", 80, 10), s.seen("T-2", 80, 16), s.seen("T-3", 80, 10))
+	s.setClock(20)
+	s.report(first...)
+	same(t, [][2]float64{s.places(1), s.places(2), s.places(3)}, [][2]float64{{80, 80}, {80, 80}, {80, 80}})
+}
+
+func TestAFastTrackersBurstUndoesNoLaterMove(t *testing.T) {
+	s := track(newCluster(t))
+	burst := []client.Move{s.seen("T-1", 50, 1), s.seen("T-1", 51, 2), s.seen("T-1", 52, 3), s.seen("T-1", 53, 4)}
+	s.report(burst...)
+	move := s.seen("T-1", 0, 0)
+	move.At = move.At.Add(time.Second)
+	must(s.Submit(t.Context(), client.Write{Move: &move}, final))
+	s.report(burst[3])
+	same(t, s.places(1), [2]float64{0, 0})
+}
+
+func TestTwoTrackersUnderOneNameMakeFewWrites(t *testing.T) {
+	s, writes := track(newCluster(t)), 0
+	for minute := range time.Duration(20) {
+		s.setClock(minute)
+		writes += len(s.report(s.seen("T-1", float64(50+minute%2*50), minute)).Results)
+	}
+	same(t, writes, 2)
+}
+
+// forget does to the kept reports what a restart or a failover does.
+func (s tracked) forget() {
+	s.server.tracker.mu.Lock()
+	defer s.server.tracker.mu.Unlock()
+	clear(s.server.tracker.latest)
+}
+
+// misplaced says so if the nth unit is not recorded at a place, once all that is due has been recorded.
+func (s tracked) misplaced(n int, km float64) error {
+	s.server.tracker.recordDue(s.t.Context(), true)
+	if got := s.places(n)[0]; got != km {
+		return fmt.Errorf("T-%d is recorded at %v km, and not at %v", n, got, km)
+	}
+	return nil
+}
+
+func TestAReportThatIsResentAfterARestart(t *testing.T) {
+	s := track(newCluster(t))
+	s.report(s.seen("T-1", 120, -10), s.seen("T-2", 120, -20), s.seen("T-3", 120, -10))
+	last := []client.Move{s.seen("T-1", 121, -5), s.seen("T-2", 121, -5), s.seen("T-3", 150, -5)}
+	s.report(last...)
+	must(s.SubmitBatch(t.Context(), []client.Write{put("T-1", 44.01), put("T-2", 44.01)}, final))
+	s.forget()
+	s.setClock(90)
+	s.report(last...)
+	same(t, s.misplaced(1, 0), nil)
+	knownbug.Stands(t, "tracker-1", s.misplaced(2, 0))
+	knownbug.Stands(t, "tracker-2", s.misplaced(3, 150))
 }
 
 func TestAFalseFixNearTheFleetDoesNotKeepOutTheNext(t *testing.T) {
 	s := track(newCluster(t))
 	s.report(s.seen("T-1", 500, -1))
 	s.report(s.seen("T-1", 0, 0))
+	knownbug.Stands(t, "tracker-3", s.misplaced(1, 0))
+	s.setClock(9)
+	s.report(s.seen("T-1", 0, 9))
 	same(t, s.places(1), [2]float64{0, 0})
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** A report was compared with the recorded place, and not with the later one that had been too near to record. And every time to come was cut to the present before anything was compared.
 
-**Fix.** A report first meets the one that the replica keeps, by the times as they were sent, and only the winner is weighed against the record. One that is over five minutes ahead is named and dropped, since it would keep out the true ones until its time came.
+**Fix.** A report first meets the one that the replica keeps, by the times as they were sent, and only the winner is weighed against the record. One that is over five minutes ahead would keep out the true ones until its time came. It was dropped at first, and [now counts as made on arrival](the-trackers-mends-broke-sound-feeds.md).
 
-**Cost.** A tracker that is an hour fast used to be followed, and now is not until its clock is set. Kept reports are still in one replica's memory, so after a restart or a failover an older one can be recorded until the feed repeats the later.
+**Cost.** Kept reports are still in one replica's memory, so after a restart or a failover an older one can be recorded until the feed repeats the later.
 
 **Test.** `api.TestTheLatestReportWinsInAnyOrder`.

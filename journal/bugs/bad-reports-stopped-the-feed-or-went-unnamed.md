@@ -6,8 +6,8 @@
 
 **Cause.** The route refused at the first malformed report, and of the well-formed ones doubted only 0,0. The test for far places was in the importer, above the API.
 
-**Fix.** Each report is read by itself, and the answer names those that are dropped. The test for far places has moved to `internal/area`, where the importer and the route both ask it. A false fix that is near enough to be believed is replaced at once by a report that no unit could have reached from there.
+**Fix.** Each report is read by itself, and the answer names those that are dropped. The test for far places has moved to `internal/area`, where the importer and the route both ask it. A false fix that is near enough to be believed was replaced at once by a report that no unit could have reached from there, but [that is undone](the-trackers-mends-broke-sound-feeds.md).
 
-**Cost.** A unit that is flown 2,000 km from the whole fleet with its tracker off needs one `move --far`. Two trackers with one name, far apart, make a write for each report.
+**Cost.** A unit that is flown 2,000 km from the whole fleet with its tracker off needs one `move --far`.
 
 **Test.** `api.TestABadReportIsNamedAndStopsNoOther`, which replaces the checks for 400, and `TestAFalseFixNearTheFleetDoesNotKeepOutTheNext`.
