@@ -17,6 +17,7 @@ import (
 	"emberline/internal/session"
 	"emberline/internal/trust"
 	"emberline/internal/warn"
+	"emberline/internal/wire"
 )
 
 // A writer serves the routes that accept a client's writes. It only converts: replica.Service.Advance decides the answer.
@@ -127,8 +128,18 @@ func (wr *writer) convert(c *call, sent *client.Write) (w replica.Write, p *clie
 // refuseIfSeated keeps a voter's removal before its revocation. Until it is removed it goes on sealing
 // commits, and no voter would take those back from a camp if it were then lost.
 func (wr *writer) refuseIfSeated(key trust.KeyID) *client.Problem {
+	// A stolen server must not save itself from its laptops by telling them that it votes.
+	if slices.ContainsFunc(wr.node.Keys(), func(k replica.KeyStatus) bool { return k.ID == key && k.Role != wire.Voter }) {
+		return nil
+	}
+	members := wr.node.Barred().Relayed()
 	for _, v := range wr.node.Overview().Voters {
-		if v.Key == key && v.Standing != replica.Waiting && v.Standing != replica.Removed {
+		if v.Standing != replica.Waiting && v.Standing != replica.Removed {
+			members = append(members, v.Voter)
+		}
+	}
+	for _, v := range members {
+		if v.Key == key {
 			return problem(http.StatusConflict, "revoke.replica", v.Name+" is in the commit group", "first run `emberline voters remove "+v.Name+"` at a voter")
 		}
 	}

@@ -52,6 +52,14 @@ func (b *Barred) Replica(k Key) bool {
 // are as soon as its revocation is final: the roster here may be from before its removal.
 func (b *Barred) File(k Key) bool { return b.Replica(k) || b.Finally(k.Credential) }
 
+// Relayed returns the members of the commit group by the word of a laptop's server, unless a voter's own word is as new.
+func (b *Barred) Relayed() []commit.Voter {
+	if b.relayed.Epoch <= b.roster.Epoch {
+		return nil
+	}
+	return b.relayed.Members()
+}
+
 // mayBeTheOnlyWay reports whether a revoked voter is one of enough to commit with all others down.
 // The relayed roster may be from before a stolen voter's removal, so it opens the door no wider.
 func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {

@@ -198,15 +198,16 @@ func TestThiefWithAnAdministratorsTokenComesTooLate(t *testing.T) {
 	attack := []client.Write{
 		ada.revocation("thief:1"),
 		{ID: "thief:2", Revoke: &client.Revoke{Replica: l.keyOf(server), Issued: true}},
-		{ID: "thief:3", Revoke: &client.Revoke{Replica: l.keyOf("voter-1")}},
 	}
+	forged := l.forgeRevocation(l.authority(), thief.token, l.keyOf("voter-1"), l.replica(server).Peer)
+	l.awaitWrite(laptop, forged)
 	l.submitAll(thief.at(laptop), attack)
 	ada.awaitAdmitted(laptop, false)
 	l.awaitLinked(laptop, server, false)
 
 	l.must(l.Heal("camp-1"))
-	for _, w := range attack {
-		l.expectDenied(l.final(l.at(laptop), w.ID), client.DeniedToken)
+	for _, id := range []string{attack[0].ID, attack[1].ID, forged} {
+		l.expectDenied(l.final(l.at(laptop), id), client.DeniedToken)
 	}
 	ada.awaitAdmitted(laptop, true)
 	thief.awaitAdmitted(laptop, false)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/long"
 	"emberline/internal/trust"
 )
@@ -260,6 +261,35 @@ func (c *computer) commitsForgedRevocation(key string) {
 	id := c.forgeRevocation(authority, c.token(), key, c.peer)
 	eventually(c.t, func() error { _, err := c.user().Result(c.t.Context(), id); return err })
 	c.expect(c.final(c.user(), id), "committed applied")
+}
+
+func TestALaptopRefusesToRevokeAVoterOfWhichItHasHeard(t *testing.T) {
+	a := foundCluster(t, "--name", "a")
+	server := a.enrols("server", "--role", "camp", "--site", "ridge")
+	laptop := server.enrols("e41")
+	laptop.commits(bookTender("e41:1"))
+	revoke := func(key string) error {
+		_, err := laptop.as(a.token()).Submit(t.Context(), client.Write{Revoke: &client.Revoke{Replica: key}})
+		return err
+	}
+	if err := revoke(a.key()); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("a laptop answers the revocation of the primary with %v", err)
+	}
+
+	laptop.switchOff()
+	server.switchOff()
+	b := a.enrolsVoter("b")
+	a.awaitGroup("a b:learner")
+	a.switchOff()
+	b.switchOff()
+	laptop.switchOn()
+	var taken error
+	if err := revoke(b.key()); err == nil {
+		taken = errors.New("the revocation of a member is stored")
+	} else if !errors.Is(err, client.ErrConflict) {
+		t.Fatal(err)
+	}
+	knownbug.Stands(t, "seat-1", taken)
 }
 
 func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
