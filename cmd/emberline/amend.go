@@ -30,10 +30,13 @@ type amendCmd struct {
 }
 
 func (c *amendCmd) Run(ctx context.Context, h home, line *kong.Context) error {
+	if !wasTyped(line, "else") { // a setting is for new bookings
+		c.Else = nil
+	}
 	return c.at(h, func(d *desk) (err error) {
 		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion, Rewrite: c.Rewrite, Override: c.Override}
 		switch {
-		case len(c.Words) > 0 || wasTyped(line, "else"):
+		case len(c.Words) > 0 || len(c.Else) > 0:
 			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text, c.Rewrite) })
 			if err == nil && !c.Rewrite {
 				amend.Needs, err = d.restating(amend.Needs, d.overAtLevel3(ctx, c.ID, c.Booking))

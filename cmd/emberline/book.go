@@ -49,6 +49,9 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 			*label = ""
 		}
 	}
+	if c.InsteadOf != "" && !wasTyped(line, "else") {
+		c.Else = nil
+	}
 	return c.at(h, func(d *desk) error {
 		var typed phrase.Typed
 		needs, err := c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) {

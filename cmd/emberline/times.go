@@ -123,7 +123,7 @@ func (d *desk) held(ctx context.Context, id, text string) (phrase.Window, error)
 				err = exitError{exitUnavailable, errors.New("this replica is behind")}
 			}
 			err = cmp.Or(err, invalidIf(errors.New("it holds nothing")))
-			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name the day, as in \"today %s\": %w", id, text, err)
+			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name the day that it is on, as in YYYY-MM-DDT%s: %w", id, text, err)
 		}
 		span := phrase.Current(b.Slots, d.reading.Now)
 		d.reading.HeldFrom, d.reading.HeldUntil = span.Start, span.End

@@ -86,7 +86,7 @@ func (m Moment) Within(w Window, now time.Time) (t time.Time, err error) {
 		}
 	}
 	if found != 1 {
-		return t, fmt.Errorf("%s is %s %s; name the day, as in \"today %[1]s\"", m.text, []string{0: "not within", 2: "more than once within"}[found], w.In(now.Location()))
+		return t, fmt.Errorf("%s is %s %s; name the day, as in YYYY-MM-DDT%[1]s", m.text, []string{0: "not within", 2: "more than once within"}[found], w.In(now.Location()))
 	}
 	return t, err
 }
