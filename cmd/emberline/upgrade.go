@@ -67,7 +67,7 @@ func (c *upgradeCmd) Run(ctx context.Context, h home) error {
 		}
 		fmt.Printf("Every voter supports rules level %d. Once it is in force, no voter can be rolled back.\n", plan.To)
 		if len(plan.WouldStop) > 0 {
-			fmt.Println("These replicas would stop showing new commits until they are upgraded. They would still take bookings.")
+			fmt.Println("These replicas may miss new writes, or stop showing new commits, until they are upgraded. They would still take bookings.")
 			if err := (jsonFlag{}).print(d, nil, replicaRows(plan.WouldStop)...); err != nil {
 				return err
 			}

@@ -89,7 +89,10 @@ func TestAThiefsWriteDoesNotEndTheAudit(t *testing.T) {
 		},
 		"a condition that doesn't compile": func(e *client.Entry) {
 			need := clash()[2].Write.Book.Needs[0]
-			need.Else = []client.Fallback{{Kind: "tender", WithinKM: 5, Where: "(("}, {Kind: "tender", WithinKM: 1, Near: &client.Point{Lat: -80}}}
+			need.Else = []client.Fallback{{Kind: "tender", WithinKM: 5, Where: "(("}}
+			recorded := schema.Result{Outcome: schema.Rejected}
+			recorded.SetRevision(booking.Revision) // since its request keeps the condition
+			e.Row = base64.RawURLEncoding.EncodeToString([]byte(recorded.Encode()))
 			e.Write, e.Result.Outcome, e.Result.Cause = &client.Write{ID: e.Write.ID, Book: &client.Book{Needs: []client.Need{need}}}, client.Rejected, "held"
 		},
 	} {

@@ -34,6 +34,8 @@ func TestARequestIsListedThoughTheOfficeLacksTheBookThatItNames(t *testing.T) {
 		f.do("a:2", write, "rejected no_rights")
 		e := f.log[bayou.CSN(f.commits)]
 		equal(t, "a retry contradicts the result", Contradicts(e.Body, e.result), false)
+		row, _ := f.Row(book)
+		equal(t, "its number, without which release 0.4.0 takes it for another write's", row.Request, book)
 		camp.returns("rejected cancelled")
 		f.unfilled(book + " ana B200-300 no_rights")
 	}

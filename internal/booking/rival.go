@@ -130,5 +130,5 @@ func numberAsDouble(r state.Reader, row *schema.Row) (work int) {
 // couldNumber reports whether a book could give its booking a number, in some state.
 func (r *Request) couldNumber(number string) bool {
 	plain := schema.Undoubled(number)
-	return number == r.Number || number != "" && strings.Contains(r.Number, ":") || number == "" && r.anothersID() != "" || plain != number && (r.Number == "" || plain == schema.Undoubled(r.Number))
+	return number == r.Number || number != "" && (strings.Contains(r.Number, ":") || r.anothersID() != "") || plain != number && (r.Number == "" || plain == schema.Undoubled(r.Number))
 }

@@ -6,6 +6,6 @@
 
 **Cause.** The primary can't tell a dark booking's id from one that a crew has guessed in order to take it, so the refusal is right. But it left no need.
 
-**Fix.** From rules level 6 the need is listed under the refused book's own id. It takes the level because a replica of 0.4.0 would take that result for another write's, and answer a retry with 409.
+**Fix.** From rules level 6 the need is listed under the refused book's own id. At first the row had no number. A tester, a model, then showed that a replica of 0.4.0 took that result for another write's, and answered a retry with 409: the level doesn't stop an old replica from following. The row now spells the id out, which that release accepts unless the other id has no counter.
 
 **Test.** `TestARequestIsListedThoughTheOfficeLacksTheBookThatItNames`, for a book and for a step.

@@ -40,6 +40,7 @@ func (m *Model) putIncident(e *client.Entry) verdict {
 
 func (m *Model) putLimit(e *client.Entry) verdict {
 	op := e.Write.PutLimit
+	m.rebound = m.commit
 	about := subject{authorOf(e).Name, ofLimit, op.ID}
 	switch {
 	case m.overtaken(about, e, termsPart) != 0:

@@ -124,7 +124,7 @@ func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 	if keeps(e.Write) && len(wanted) > 0 && !m.allPass(kept) {
 		return false // it would get its first choices only because it has lost what it was shown
 	}
-	return len(wanted) > 0 && m.allPass(wanted) && (overrides(e.Write) || !slices.ContainsFunc(slices.Concat(wanted, kept), m.isLimited))
+	return len(wanted) > 0 && m.allPass(wanted) && (overrides(e.Write) || m.rebound <= m.logHad || !slices.ContainsFunc(slices.Concat(wanted, kept), m.isLimited))
 }
 
 func (m *Model) allPass(slots []slot) bool {

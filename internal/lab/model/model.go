@@ -45,6 +45,7 @@ type Model struct {
 	sighted   map[string]int64               // by resource: the latest at of a move
 	incidents map[string]*client.PutIncident // by folded name
 	limits    map[string]*client.PutLimit
+	rebound   uint64 // the last commit that has changed which limits some unit has
 
 	numbered  map[string][]*record // the books that have given each request number
 	wants     map[ownedRequest]want
@@ -67,9 +68,10 @@ type Model struct {
 	steps          []client.Entry
 	outdatedSteps  map[string]bool // those whose if_version fails on the state before their plan
 	failed         int
-	forestalls     bool // see onlyForestalls; for the write at hand
-	misjudged      bool // the plan at hand was refused as no_rights, and has the rights by now
-	inOwnHold      bool // a failure is being sought as if the plan could enter its site's holds
+	logHad         uint64 // the log that its replica had, or zero if that is not known
+	forestalls     bool   // see onlyForestalls; for the write at hand
+	misjudged      bool   // the plan at hand was refused as no_rights, and has the rights by now
+	inOwnHold      bool   // a failure is being sought as if the plan could enter its site's holds
 	trial          *trial
 	tried          *client.Write // the write or the step that was tried last
 	turnedDown     []turnedDown  // whose listed requests the write at hand has withdrawn

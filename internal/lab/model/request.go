@@ -34,7 +34,7 @@ func (m *Model) noteMeant(e *client.Entry) {
 	}
 	typed := booking{id: own.id, request: op.Request, labels: labels{owner: cmp.Or(op.For, by.Name), incident: op.Incident}}
 	if m.forestalls && m.isAnothersNextID(by, op.Request) {
-		own.meant, own.meant.request = typed, ""
+		own.meant, own.meant.request = typed, own.id
 		return
 	}
 	defer m.inheritNote(own, op)

@@ -50,7 +50,10 @@ func (m *Model) put(e *client.Entry) verdict {
 	if !r.InService && (!known || old.InService) {
 		m.withdrawn[r.ID] = m.commit
 	}
-	m.fleet.put(r)
+	limits := m.limitsOn(r.ID)
+	if m.fleet.put(r); !slices.Equal(limits, m.limitsOn(r.ID)) {
+		m.rebound = m.commit
+	}
 	m.noteEdit(about, e, asked|undatedPart.when(asked&positionPart != 0)) // what supersedes a part of it is later than all that it supersedes
 	return verdict{outcome: client.Applied}
 }

@@ -80,6 +80,7 @@ func (t *Telling) NoteSeen(id, author string, changes []client.Change, s Sight) 
 
 // Commit is as in a Model. The entry must be from /v1/log.
 func (t *Telling) Commit(e client.Entry) error {
+	t.logHad = t.sights[*cmp.Or(e.AnswerOf, &e.Position)].Commit
 	t.entries, t.outdated = append(t.entries, &e), t.outdatedMarks(&e)
 	if err := t.Model.Commit(e); err != nil || e.Result.Outcome == client.Declined {
 		return err

@@ -67,7 +67,7 @@ func (l *ledger) checkDeclined(e *entry) error {
 	frees := func(a *accepted) bool { // its origin may have held any of a thief's twins
 		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool {
 			r := requestOf(t.Write)
-			return mayFree(r) || (len(r.Shown.Slots) > 0 || !r.Shown.Known && len(r.Needs) > 0) && (limited() || len(requestOf(e.Write).Needs) > 1)
+			return mayFree(r) || (len(r.Shown.Slots) > 0 || !r.Shown.Known && len(r.Needs) > 0) && (limited() || mayTripItself(requestOf(e.Write)))
 		})
 	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
@@ -75,6 +75,11 @@ func (l *ledger) checkDeclined(e *entry) error {
 		return fmt.Errorf("declines %s at commit %d, though nothing that it has passed could help it", e.ID, e.commit)
 	}
 	return nil
+}
+
+// mayTripItself reports whether a write was shown slots, and a need before its last has a choice.
+func mayTripItself(r *booking.Request) bool {
+	return len(r.Shown.Slots) > 0 && slices.ContainsFunc(r.Needs[:max(len(r.Needs)-1, 0)], func(n booking.Need) bool { return len(n.Else) > 0 })
 }
 
 // flood sends writes that all call themselves urgent.
