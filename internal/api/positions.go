@@ -97,14 +97,18 @@ func arrivalsIn(c *call, now time.Time, answer *client.Reported) (sound []arriva
 		var m client.Move
 		err := json.Unmarshal(text, &m, decodeOptions)
 		place, p := pointOf(m.Lat, m.Lon)
-		if errors.Is(err, json.ErrUnknownName) { // that is the feed's mistake, and no tracker's
-			return nil, within(element("positions", i), body.problem(err))
-		} else if err != nil {
-			var named struct {
-				Resource string `json:"resource"`
+		if err != nil {
+			var fields struct {
+				Resource any            `json:"resource"`
+				Lat      jsontext.Value `json:"lat"`
+				Lon      jsontext.Value `json:"lon"`
+				At       jsontext.Value `json:"at"`
 			}
-			_ = json.Unmarshal(text, &named) // failing that, it has no name
-			m.Resource, p = named.Resource, body.problem(err)
+			if err := json.Unmarshal(text, &fields, json.RejectUnknownMembers(true)); errors.Is(err, json.ErrUnknownName) { // that is the feed's mistake, and no tracker's
+				return nil, within(element("positions", i), body.problem(err))
+			}
+			m.Resource, _ = fields.Resource.(string) // failing that, it has no name
+			p = body.problem(err)
 		}
 		name, at := c.query.folded(idParam, m.Resource), cmp.Or(m.At, now)
 		switch {

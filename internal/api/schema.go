@@ -133,6 +133,16 @@ func constrain(schemas map[string]*huma.Schema) {
 		}
 	}
 	splitWrite(schemas)
+	allowBadReports(schemas["Positions"].Properties["positions"])
+}
+
+// allowBadReports has a list of reports admit the bad ones, which stop no other. Only an unknown field is refused.
+func allowBadReports(list *huma.Schema) {
+	bad := &huma.Schema{
+		Description: "A report that is no sound Move is named in the answer, and dropped.", AdditionalProperties: false,
+		Properties: map[string]*huma.Schema{"resource": {}, "lat": {}, "lon": {}, "at": {}},
+	}
+	list.Items = &huma.Schema{AnyOf: []*huma.Schema{list.Items, bad}}
 }
 
 // splitWrite makes a Write one of BookWrite, CancelWrite and so on, which is the form of "exactly

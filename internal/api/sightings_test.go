@@ -154,6 +154,7 @@ func TestABadReportIsNamedAndStopsNoOther(t *testing.T) {
 	s.report(s.seen("T-2", 50, -200*24*60), client.Move{Resource: "T-2", Lat: 44, Lon: 121.31}, s.seen("T-2", 2, minute-1))
 	same(t, s.places(2), [2]float64{1, 2})
 	s.raw("POST /v1/positions", `{"positions": [{"resource": "T-1", "lat": 45, "lng": -121}]}`).want(t, http.StatusBadRequest, "positions[0].lng")
+	s.raw("POST /v1/positions", `{"positions": [{"resource": 7, "lat": null, "lng": -121}]}`).want(t, http.StatusBadRequest, "positions[0].lng")
 }
 
 func TestAFeedIsFollowedHoweverFastItsClockIs(t *testing.T) {
