@@ -76,6 +76,10 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [needs-that-arrive-out-of-order](needs-that-arrive-out-of-order.md): the last ways in which a need was unlisted or a wrong incident untold, and the exceptions behind them.
 - [lost-parts](lost-parts.md): the time that an amend loses while its booking stands becomes a request of its own.
 - [timesheet](timesheet.md): pay is a function of the log, and no rule reads it.
+- [doubtful-pay-has-a-mark](doubtful-pay-has-a-mark.md): which paid hours the log leaves in doubt.
+- [edits-without-bodies](edits-without-bodies.md): a result stands in for a request that the primary lacks.
+- [hours-under-a-lost-booking](hours-under-a-lost-booking.md): they count toward a duty limit's warning, from a row of their own.
+- [keeping-the-short-cut](keeping-the-short-cut.md): what deleting it would cost, and how it is checked.
 - [stored-requests](stored-requests.md): one row for each need.
 - [standing-a-hold-down](standing-a-hold-down.md): the camp's own writes are the proof.
 - [who-may-cover](who-may-cover.md): a server lends only what an office will wait for, and what it does when it may have forgotten.
@@ -193,6 +197,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [carry](carry.md): a link that is a USB stick.
 - [revocations-by-themselves](revocations-by-themselves.md): how a revocation reaches a replica that takes no writes.
 - [a-census-by-key](a-census-by-key.md): one entry for each machine, which every tool reads.
+- [a-thiefs-edits-after-his-revocation](a-thiefs-edits-after-his-revocation.md): why they still supersede his crew's.
 - [dropping-links-with-0.3.1](dropping-links-with-0.3.1.md): what went with that release, and what had to stay.
 
 ## For those who use it
@@ -242,6 +247,8 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [revoked-majority](revoked-majority.md): when a laptop lets in a voter that is revoked but still votes.
 - [revocation](revocation.md): whose booking it is, and which of a stolen laptop's writes stand.
 - [urgent-writes-harm-nobody](urgent-writes-harm-nobody.md): which urgent writes now wait, and how many.
+- [writes-that-check-what-was-seen](writes-that-check-what-was-seen.md): the three fields of rules level 6.
+- [what-the-page-keeps](what-the-page-keeps.md): why the page still has its own copies of two rules.
 
 ## Measuring
 
@@ -290,6 +297,7 @@ Older entries use these words of the first core, which [the glossary](../docs/gl
 - [what-a-member-can-still-do](what-a-member-can-still-do.md): the open threats, and the fixes that were weighed.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [stories](stories.md): the property test of the timesheet and of requests, whose judge knows only what the crews were told.
+- [three-properties](three-properties.md): the property tests of a dark camp, of urgent writes and of duty limits.
 - [which-answer-was-heard](which-answer-was-heard.md): a copy records a declared retry and a wait, so that the timesheet need not guess.
 - [splitting-the-rules](splitting-the-rules.md): only CEL separates cleanly from `booking`.
 - [splitting-state](splitting-state.md): which structures left `state`, and the figures that keep precedents and receipts in the overlay.

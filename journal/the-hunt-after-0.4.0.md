@@ -17,7 +17,26 @@ Four more testers then took the fixes, one group each, and found 21 bugs. Sixtee
 
 The simulation found two more: [a cut-off replica swept writes that had yet to commit](bugs/a-cut-off-replica-swept-writes-that-had-yet-to-commit.md), and [a power cut could bring back the wait on an old folder](bugs/a-power-cut-brought-back-writes-that-were-given-up.md).
 
+## The second wave
+
+Three new testers took those fixes again, at b775ce44, and found 18 bugs. Eight were forks after a snapshot or a restore, each by a machine that the voters had failed to wait for or to name. Then the rules, pay, dispatch's tools, the page, trackers and the libraries were mended. Five more testers each took one group, and found 38 bugs in about 22 minutes each:
+
+| Group | Bugs | The worst |
+|-|-|-|
+| Cold voters, the mark and the census | 8 | A full mark dropped its newest write, which the fix had caused. |
+| The libraries | 5 | A stream hid a 410 and missed its own results, which the fix had caused. |
+| The page and dispatch's commands | 12 | To cancel a stale fill erased the crew's newer need, which level 6 had caused. |
+| The rules and pay | 5 | An urgent edit passed a waiting write with one of level 6's checks. |
+| Trackers and the command line | 8 | A repeated cancel took back pay, which the fix had caused. |
+
+So every group of fixes bred at least one bug, and most of those were in a new mechanism. No tester has yet taken a group and found nothing.
+
 ## What we got wrong
+
+**We mended a list case by case.** Three mends in turn each added a kind of machine to those that cold voters await, and testers found four more kinds. [One list of keys](bugs/cold-voters-skipped-machines-that-could-have-commits.md) took the place of those cases, in fewer lines.
+
+**One pass of CI proved too little.** Two tests that had passed failed in the next run of the same commit, and nothing of that day landed. One was [a real fault of `retire`](bugs/retire-failed-when-a-season-was-forgotten.md).
+
 
 **We excused a failing seed.** That sweep first showed as an express copy that committed late. It looked harmless, and the simulation's judge was taught to pass it. A second reader refused the excuse, and the same fault then reordered ordinary writes in another seed. Both seeds later passed again without any fix, only because other commits had shifted their timing. So debug a seed on the commit where it failed.
 
@@ -39,6 +58,8 @@ The simulation found two more: [a cut-off replica swept writes that had yet to c
 | [A force names laptops](a-census-by-key.md) | Nearly every force needs `all:laptops`. |
 | [One budget for reads](one-budget-for-reads.md) | A long read can get 503, and an answer can lack a costly warning. |
 | [Urgent writes harm nobody](urgent-writes-harm-nobody.md) | 15.6% wait in place of 12.0%. Judging one behind 200,000 writes takes 10 to 20 ms in place of 0.4. |
+| [One list of keys](bugs/cold-voters-skipped-machines-that-could-have-commits.md) | A server or a removed voter that is gone holds up each cold start until it is revoked. A cold start takes up to 5 s longer if a laptop is off. |
+| [Writes check what was seen](writes-that-check-what-was-seen.md) | They need rules level 6. A covered fill of a withdrawn request loses its cover. |
 | A start waits for its links | A laptop that is alone serves reads 2 to 3 s later. |
 | Each body is checked | Each new write is decoded once more. |
 
