@@ -48,6 +48,8 @@ offers = client.offers(owner="e41", within_km=2000)["offers"]
 for _ in range(2):
     print(*(result.get("cause") or result["slots"][0]["resource"] for result in client.fill(offers, wait="committed", timeout=60)))
 print(*(change["kind"] for change in client.changes(owner="e41", start="2099-01-01T00:00:00Z")))
+again: Write = {"book": {"for": "e41", "request": "E-10", "needs": [{"resource": "T-2", "start": "2099-01-01T17:00:00Z", "end": "2099-01-01T19:00:00Z"}]}}
+client.submit(again, wait="committed", timeout=60)
 print(*(happening["what"] for happening in client.history_since("2020-01-01T00:00:00Z", resource="t-2", owner="e41", limit=1)))
 
 untold = list(client.changes(owner="e41", untold=True))

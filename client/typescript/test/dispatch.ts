@@ -44,6 +44,8 @@ for (let i = 0; i < 2; i++) console.log((await client.fill(offers, { wait: "comm
 const kinds = [];
 for await (const { kind } of client.changes({ owner: "e41", from: "2099-01-01T00:00:00Z" })) kinds.push(kind);
 console.log(kinds.join(" "));
+const again = [{ resource: "T-2", start: "2099-01-01T17:00:00Z", end: "2099-01-01T19:00:00Z" }];
+await client.submit({ book: { for: "e41", request: "E-10", needs: again } }, { wait: "committed", timeoutMs: 60_000 });
 const whats = [];
 for await (const { what } of client.historySince("2020-01-01T00:00:00Z", { resource: "t-2", owner: "e41", limit: 1 })) whats.push(what);
 console.log(whats.join(" "));

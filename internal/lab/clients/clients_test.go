@@ -90,7 +90,7 @@ func (k kit) testPlan(t *testing.T) {
 func (k kit) testDispatch(t *testing.T) {
 	p := k.start(t, "dispatch", k.up(t, cluster.Spec{Voters: 1}))
 	p.expect("hold ridge", "out of service d:1", "free T 1/2", "T 1/2", "T-14", "T-15", "T-2", "e41 Engine 41 2028-01-01T09:00:00Z", "E-7 3", "d:2 0", "E-9 2",
-		"T 1/2 T-2", "filled filled", "gained gained", "booked amended amended booked",
+		"T 1/2 T-2", "filled filled", "gained gained", "booked amended amended booked refused",
 		"true 0", "Cedar 1", "flight-day 8", "H-1 1200", "over_limit Cedar", "4", "1 H-1")
 	p.wait()
 }

@@ -334,7 +334,8 @@ func (s *longDay) checkExport() {
 	for _, row := range must(csv.NewReader(strings.NewReader(s.run(dispatcher, office, "export", "--format", "hours"))).ReadAll())[1:] {
 		mark, since := row[10], pending[row[2]]
 		afterPending := !since.IsZero() && mark != "total" && !must(time.Parse(time.RFC3339, row[6])).Before(since)
-		if mark == "in_doubt" && (afterPending || strayed[row[2]] || row[5] == "far") { // who has not heard that the dispatcher has ended its booking
+		unheard := row[5] == "far" && slices.ContainsFunc(s.deeds, func(d deed) bool { return d.late && d.id == row[2] }) // a dark dispatcher has ended it
+		if mark == "in_doubt" && (afterPending || strayed[row[2]] || unheard) {
 			mark = ""
 		}
 		if mark == "total" || mark == "taken_unseen" || row[0] == "probe" || mark != "" && strayed[row[2]] {

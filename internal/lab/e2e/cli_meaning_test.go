@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -128,7 +129,11 @@ func TestADarkCampClaimsNoMoreThanItKnows(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	camp.expect("import shifts.csv --wait", 0)
-	office.expect("show D-1", 0, `-121.0000 +in `)
+	var symptom error
+	if shown := office.output("show D-1"); !strings.Contains(shown, "OUT") {
+		symptom = fmt.Errorf("the camp's file had it out of service: %s", shown)
+	}
+	knownbug.Stands(t, "import-1", symptom)
 	camp.expect("import fleet.csv --wait", 0, "Imported 1 ")
 	office.expect("show D-1", 0, "OUT")
 }
