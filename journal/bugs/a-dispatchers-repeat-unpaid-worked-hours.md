@@ -8,6 +8,6 @@
 
 **Fix.** The log's entry says `waited` for the second kind, which the stored write already told. A dispatcher's write of that kind counts from its acceptance, unless it has changed only her own bookings. To stop the command line from dating a dispatcher's repeat would have been smaller, but would have left the bug to every other client.
 
-**Cost.** A timesheet from a voter of 0.4.0 is as before. A ticket doesn't say whether its copy had waited, so if that copy is destroyed, its retry still counts from the making.
+**Cost.** A timesheet from a voter of 0.4.0 is as before. A ticket doesn't say whether its copy had waited, so if that copy is destroyed, its retry at the crew's site still counts from the making. That is a known issue, and its mend needs a new field in tickets and in the stored write.
 
 **Test.** `timesheet.TestAnEditThatWaitedToBeSentCountsFromThenOnlyForItsAuthor`, and `e2e.TestARepeatedEditTakesPayOnlyFromItsAuthor`, which takes a dispatcher's and a crew's repeat from the command line to the timesheet.

@@ -124,7 +124,14 @@ func TestARepeatedEditTakesPayOnlyFromItsAuthor(t *testing.T) {
 			return nil
 		})
 	}
-	sheet, err := dispatch.command("export --format hours -").Output()
+	if paid := l.paidHours(); math.Round(paid["T-14"]) != 3 || math.Round(paid["T-22"]) != 1 {
+		t.Errorf("want 3 hours for T-14 and 1 for T-22, and not %v", paid)
+	}
+}
+
+// paidHours sums the timesheet by unit.
+func (l *lab) paidHours() map[string]float64 {
+	sheet, err := l.user("voter-1").command("export --format hours -").Output()
 	l.must(err)
 	rows, err := csv.NewReader(bytes.NewReader(sheet)).ReadAll()
 	l.must(err)
@@ -133,9 +140,27 @@ func TestARepeatedEditTakesPayOnlyFromItsAuthor(t *testing.T) {
 		hours, _ := strconv.ParseFloat(row[slices.Index(rows[0], "hours")], 64) // a row that is not paid has none
 		paid[row[slices.Index(rows[0], "resource")]] += hours
 	}
-	if math.Round(paid["T-14"]) != 3 || math.Round(paid["T-22"]) != 1 {
-		t.Errorf("want 3 hours for T-14 and 1 for T-22:\n%s", sheet)
+	return paid
+}
+
+func TestTheRetryOfADispatchersDelayedEditTakesNoPay(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.as("e41", trust.Crew, "voter-1").expect("book T-14 "+hoursFromNow(0)+"+12h --id a --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.moveClock("voter-1", 3*time.Hour)
+	l.moveClock(campServer, 3*time.Hour)
+	cancel := cancelOf("b", "a")
+	first, err := l.at(campServer).Submit(t.Context(), cancel, client.Waited(2*time.Hour))
+	l.must(err)
+	cancel.Ticket = first.Ticket
+	l.submit(l.at("voter-1"), cancel)
+	l.final(l.at("voter-1"), "b")
+	var unpaid error
+	if paid := l.paidHours()["T-14"]; math.Round(paid) != 3 {
+		unpaid = fmt.Errorf("%v of 3 hours are paid", paid)
 	}
+	knownbug.Stands(t, "waited-1", unpaid)
 }
 
 func TestAnEditAtLevel3KeepsACorrectionThatItsReplicaLacks(t *testing.T) {
