@@ -40,6 +40,7 @@ type modelBooking struct {
 	askedFor
 	hours
 	status string // active, cancelled, diverted, lost or refused
+	by     string // who has made it
 	inPlan bool   // its book was not chosen, and no cancel had come ahead
 	part   saying // the last amend that has lost time while it stood
 }
@@ -94,7 +95,9 @@ func (m *requestModel) hear(k askedFor, s saying) {
 	}
 	switch n.heard = append(n.heard, s); s.verb {
 	case "cancel", "release":
-		n.end = min(n.end, s.end)
+		if n.end = min(n.end, s.end); !m.isOpen(n) {
+			n.booking = s.booking
+		}
 	case "book":
 		end := min(s.end, until)
 		if n.taken = n.taken && m.isOpen(n) && n.start == s.start && s.start < end && end < n.end; n.taken {
@@ -149,11 +152,22 @@ func isEarlierOfClient(id, other string) bool {
 	return client == otherClient && cmp.Or(len(counter)-len(otherCounter), cmp.Compare(counter, otherCounter)) < 0
 }
 
+// missesNeed reports whether a dispatcher edits another's book without a unit, though its request's last word was about another
+// book. Her cancel still counts if that other book was her own try, and this one is not.
+func (m *requestModel) missesNeed(s saying, b *modelBooking, n *modelNeed) bool {
+	cancels := s.verb == "cancel"
+	if b.status != "refused" && !(b.status == "diverted" && cancels) || s.by == b.owner || n.booking == "" || n.booking == s.booking {
+		return false
+	}
+	return !(cancels && m.bookings[n.booking].by == s.by && b.by != s.by)
+}
+
 func (m *requestModel) edit(s saying, tookEffect bool) {
 	b := m.bookings[s.booking]
 	k := m.requestOf(b)
 	n, made := m.need(k), b.status == "active" || b.status == "cancelled" || b.status == "lost"
 	switch {
+	case m.missesNeed(s, b, n):
 	case s.verb == "cancel" && tookEffect:
 		if !made || s.by == b.owner || n.booking == s.booking {
 			m.hear(k, s)
@@ -197,7 +211,7 @@ func (m *requestModel) editPart(s saying, tookEffect, foundNoSlot bool) {
 	}
 	if lost && s.start < s.end {
 		s.owner, s.incident = b.owner, b.incident
-		b.part, m.bookings[s.id] = s, &modelBooking{askedFor: keyOf(s), status: "refused"}
+		b.part, m.bookings[s.id] = s, &modelBooking{askedFor: keyOf(s), by: s.by, status: "refused"}
 		*m.need(keyOf(s)) = modelNeed{hours: s.hours, booking: s.id}
 	}
 }

@@ -191,7 +191,7 @@ func (r *requestRun) follow(id string, sent *Request, res *schema.Result, cause 
 		} else {
 			m.book(s, done, r.ahead[id])
 		}
-		m.bookings[id].inPlan = res.Cause == schema.CauseNotChosen && r.ahead[id] == nil
+		m.bookings[id].by, m.bookings[id].inPlan = s.by, res.Cause == schema.CauseNotChosen && r.ahead[id] == nil
 	case b == nil:
 		if s.verb == "cancel" {
 			r.ahead[s.booking] = append(r.ahead[s.booking], s)
