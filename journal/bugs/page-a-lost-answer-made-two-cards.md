@@ -8,4 +8,4 @@
 
 **Fix.** A waiting write whose id the list shows is marked as arrived. It is still sent again for its answer, but nothing calls it unsaved.
 
-**Test.** `demo.TestABookingWhoseAnswerIsLostHasOneCard`. `TestLostAnswersBookOnce` had asked for the second card, and now waits for the answer instead.
+**Test.** `demo.TestABookingWhoseAnswerIsLostHasOneCard`. `TestLostAnswersBookOnce` had asked for the second card, and now waits for the answer instead. `TestRefusalDoesNotSpeakForAnUnansweredAttempt` also looked for that card, and failed when the list came first. It now holds the list back until it has seen the card.

@@ -267,7 +267,7 @@ func TestRefusalDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
 	crew := openTab(t, r.browser, f.link)
 	r.ok(r.lab.Cut(cutCamp))
 	refuseAfter := func(unit string, first, then func(http.ResponseWriter, *http.Request, http.Handler)) {
-		f.meddle(meddling{"/v1/writes": first})
+		f.meddle(meddling{"/v1/writes": first, "/v1/bookings": broken}) // or the list may show first that the write has arrived
 		crew.book(unit, "Engine 41")
 		crew.sees("#waiting li", unit)
 		crew.flushed()
