@@ -161,7 +161,7 @@ Each run below had new seeds, and is given as it came out. We then mended its fa
 | 4 | 21,000,000 | 50,000 | 2,401 | 11 | In five, a carried word held for a crew that had never been at its site. One was a request under a dark booking's id, which is mended since. In three a crew's acknowledgement had gone with the disk. |
 | 5 | 22,000,000 | 50,000 | 1,437 | 8 | Five were about the labels and the owner that a handover's site had shown. [One is open](bugs/a-relief-is-not-told-of-an-earlier-incident.md). |
 | 6 | 23,000,000 | 50,000 | 2,240 | 3 | A carried handover, a dark copy of a lost book, and a request's second booking that was only listed. |
-| 7 | 24,000,000 | 50,000 | 2,873 | 6 | Two more such bookings, and a retry under another site's name that passed for a sign of that site. Three were the judge's, as below. |
+| 7 | 24,000,000 | 50,000 | 2,873 | 6 | Two more such bookings, and a retry under another site's name that passed for a sign of that site. Two were the judge's, as below, and [one is open](bugs/a-rejected-release-can-end-the-pay.md). |
 | 8 | 25,000,000 | 50,000 | 1,742 | **0** | |
 
 Run 8 had 1,085 stories at the limit of an archive, 482 of a revocation, 75 of `pending`, 52 of two answers and 21 of a carried file, all with marks. In 40 a destroyed answer left hours **without a mark**, and in 28 with one.
@@ -171,7 +171,7 @@ Of 100 paid hours, 8 have a mark. The stories with a difference are no longer co
 
 **Some differences can have no mark,** since the log has no trace of their cause. One is a write that a fast laptop has misdated. The other is an answer that went with a disk, where nobody had its ticket or another copy had committed first. A replica takes no ticket for an id that it knows to be final. Each was in 0 to 41 stories of a run.
 
-**What changed in the judge.** None of it was read by anybody but its author when this was written.
+**What changed in the judge.** A second reader, a model, has read it, and objected to the last row.
 
 | change | |
 |-|-|
@@ -179,7 +179,8 @@ Of 100 paid hours, 8 have a mark. The stories with a difference are no longer co
 | New limits, before run 1 | A carried file, a write after its archive, and a crew's own revoked write. The old limits that ask whether a write lies in a dark camp now ask whether that camp is still dark. |
 | After run 1 | The limit of a destroyed answer, which needs no mark. A revocation also excuses a crew that has had word where a thief's write waited. A crew that has only read a waiting change, and then not found the booking elsewhere, counts as never told. |
 | After runs 2 and 3 | A revoked `rewrite` excuses earlier hours. A fast laptop needs no mark. |
-| After runs 4 and 7 | More units than were shown are not "paid twice" after a late correction of closed time, or a thief's amend. They are still reported as paid to nobody's word. Two bookings are final even if the office shows another owner. A retry of a release that is rejected finally while its book is in the dark counts as `pending`, which is what it records. |
+| After runs 4 and 7 | More units than were shown are not "paid twice" after a late correction of closed time, or a thief's amend. They are still reported as paid to nobody's word. Two bookings are final even if the office shows another owner. |
+| Taken back | After run 7 we let a retried release with a final rejection count as `pending`, which is what it records. A second reader, a model, called that a weaker promise, so it is [an open bug](bugs/a-rejected-release-can-end-the-pay.md). Run 8 has no fault without that excuse either, judged again from its records. |
 | In the stories | After a lost disk, a crew reads again the bookings of which it had word there. Until then it has not heard all news. |
 
 **A booking's `slots`.** The known issues said that these are wrong in 3 of 1,031 stories, by a script that we no longer have. We compared the final slots with the worked hours in the 12,016 stories of run 5 that have only one crew and no archive or difference.

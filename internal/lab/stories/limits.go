@@ -80,8 +80,6 @@ func (r *record) limit(kind Kind, l line, t int) Limit {
 		switch {
 		case own && e.answer.Outcome == client.Pending && (readTentative || listed && (waits || r.bookWaits(who.booking, t))):
 			return PendingRead
-		case own && kind == Unpaid && e.first != nil && e.stops() && e.answer.Outcome == client.Rejected && e.answer.State == client.Committed && r.bookWaits(who.booking, t):
-			return PendingRead // which is what such a retry records
 		case own && e.first != nil && e.succeeded() != e.first.succeeded() && listed && waits:
 			return TwoAnswers
 		case own && e.first != nil && waits && r.answersDiffer(e, kind, l, t):

@@ -109,8 +109,6 @@ func (e *event) options() (opts []client.Option) {
 	return opts
 }
 
-func (e *event) stops() bool { return e.write.Release != nil || e.write.Cancel != nil }
-
 func (e *event) rewrites() bool { return e.write.Amend != nil && e.write.Amend.Rewrite }
 
 func (e *event) succeeded() bool {
