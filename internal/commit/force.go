@@ -249,6 +249,9 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 		if s.Ahead > commit {
 			state += fmt.Sprintf(", and has shown results up to commit %d as final, where the voters have %d", s.Ahead, commit)
 		}
+		if s.Early && !givenUp && !slices.Contains(waived.names, AllLaptops) {
+			awaited = "the server of " + s.Name + " has yet to meet or to name its laptops"
+		}
 		if s.Commit > commit && (!givenUp || a.clock.now-req.fetchedAt < giveUpAfter) {
 			awaited = fmt.Sprintf("%s has the commits up to %d, and is fetching those up to %d, which %s has; if they never come, add that site to --give-up", a.self.Name, commit, s.Commit, s.Name)
 		}

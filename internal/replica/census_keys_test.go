@@ -99,6 +99,14 @@ func TestALaptopsOldMachineDoesNotAnswerAForceForItsReplacement(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasJustStartedTakesAnyNameForThatOfAnUnknownRemovedKey(t *testing.T) {
+	g := newVoterAmong(t, "east", "west")
+	g.members.roster.Removed = append(g.members.roster.Removed, keyOf("gone"))
+	if !g.report().MayHaveBeenRemoved("east") {
+		t.Error("it would remove east by name")
+	}
+}
+
 func TestAWipedVoterLearnsThatATruckInACampIsATruck(t *testing.T) {
 	g, visitor := newVoterAmong(t, "east", "west"), truck(1)
 	g.drop(g.greeted(visitor))

@@ -185,6 +185,24 @@ func TestAServerThatHasJustComeBackIsHeardOnceItsLaptopsCanHaveFoundIt(t *testin
 	}
 }
 
+func TestAForceWaitsForAServerToNameItsLaptops(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge off\n")
+	m, server := n.hosts[0], n.machine("server")
+	n.run(20 * time.Second)
+	n.crash(m)
+	n.start(n.machine("e41"))
+	n.run(20 * time.Second)
+	must(server.Tail.Flush())
+	n.crash(n.machine("e41"))
+	n.crash(server)
+	n.awaitedAfter(m, true)
+	n.start(server)
+	if err := n.force(m, ""); err == nil || !strings.Contains(err.Error(), "laptops that can't be asked: e41") {
+		t.Errorf("the force gives %v", err)
+	}
+}
+
 func TestAServerNamesItsLaptopsAfterARestart(t *testing.T) {
 	t.Parallel()
 	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\n")

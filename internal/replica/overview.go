@@ -157,8 +157,8 @@ func (r Reporter) Keys() (keys []KeyStatus) {
 	return keys
 }
 
-// MayHaveBeenRemoved reports whether a removed voter had a name. The roster has only their keys, and the census has
-// no entry under this replica's own name. So that one may belong to any key whose name is not known.
+// MayHaveBeenRemoved reports whether a removed voter had a name. The roster has only their keys. One whose name is not
+// known may have had any until the census can have come, and then this replica's own, under which that has no entry.
 func (r Reporter) MayHaveBeenRemoved(name string) bool {
 	names := map[trust.KeyID]string{}
 	for _, k := range r.members.keys {
@@ -167,7 +167,9 @@ func (r Reporter) MayHaveBeenRemoved(name string) bool {
 	for _, e := range r.census.Reports() {
 		names[e.Key] = cmp.Or(names[e.Key], e.Name)
 	}
-	return slices.ContainsFunc(r.members.roster.Removed, func(key trust.KeyID) bool { return cmp.Or(names[key], r.Self.Name) == name })
+	return slices.ContainsFunc(r.members.roster.Removed, func(key trust.KeyID) bool {
+		return names[key] == name || names[key] == "" && (name == r.Self.Name || r.awake < time.Minute)
+	})
 }
 
 // A FleetEntry is a replica as last heard of.
