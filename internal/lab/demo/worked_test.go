@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"encoding/csv"
 	"flag"
 	"fmt"
@@ -328,13 +329,31 @@ func (s *longDay) payroll() (paid payroll, strayed map[string]bool, pending map[
 	return paid, strayed, pending
 }
 
+// endedFromAfar returns the minute in which the dispatcher has ended each booking of the far crew. Nobody knows whether that has heard of it by radio.
+func (s *longDay) endedFromAfar() map[string]time.Time {
+	ended := map[string]time.Time{}
+	for _, e := range must(client.Collect(s.client(dispatcher, office).Log(s.t.Context(), 0, client.Timeout(*patience)))) {
+		for _, b := range e.Bookings {
+			if b.Owner != "far" || e.Write.Book != nil {
+				continue
+			}
+			times := []time.Time{cmp.Or(e.MadeAt, e.AcceptedAt), e.CommittedAt}
+			if r := e.Write.Release; r != nil && !r.At.IsZero() {
+				times = append(times, r.At)
+			}
+			ended[b.ID] = slices.MinFunc(times, time.Time.Compare).Truncate(time.Minute)
+		}
+	}
+	return ended
+}
+
 func (s *longDay) checkExport() {
 	paid, strayed, pending := s.payroll()
-	exported := map[paidMinute]bool{}
+	exported, ended := map[paidMinute]bool{}, s.endedFromAfar()
 	for _, row := range must(csv.NewReader(strings.NewReader(s.run(dispatcher, office, "export", "--format", "hours"))).ReadAll())[1:] {
 		mark, since := row[10], pending[row[2]]
 		afterPending := !since.IsZero() && mark != "total" && !must(time.Parse(time.RFC3339, row[6])).Before(since)
-		unheard := row[5] == "far" && slices.ContainsFunc(s.deeds, func(d deed) bool { return d.late && d.id == row[2] }) // a dark dispatcher has ended it
+		unheard := !ended[row[2]].IsZero() && mark != "total" && !must(time.Parse(time.RFC3339, row[6])).Before(ended[row[2]])
 		if mark == "in_doubt" && (afterPending || strayed[row[2]] || unheard) {
 			mark = ""
 		}
