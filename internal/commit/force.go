@@ -41,6 +41,7 @@ type Site struct {
 	Based  bool      `cbor:",omitempty"` // it starts from a base beyond the voter's log, and so can't deliver the next commit
 	Live   bool      `cbor:",omitempty"` // somebody who could speak for it is neither revoked nor retired
 	Early  bool      `cbor:",omitempty"` // its server has just come back, and may have yet to meet a laptop that has got commits meanwhile
+	Steady bool      `cbor:",omitempty"` // one of its servers has been linked for long enough to have met them, which outweighs that
 
 	// Servers are those of a camp that are known, and Told those of them that have said how far they have come. A spare
 	// knows nothing of what another has shown. One that is low on disk can't say, since its laptops go round it.
@@ -55,7 +56,8 @@ type Site struct {
 // with adds what another voter knows of the same site.
 func (s Site) with(o Site) Site {
 	return Site{
-		s.Name, s.Heard || o.Heard, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live, s.Early || o.Early,
+		s.Name, s.Heard || o.Heard, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based, s.Live || o.Live,
+		(s.Early || o.Early) && !s.Steady && !o.Steady, s.Steady || o.Steady,
 		slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told), slices.Concat(s.Laptops, o.Laptops), slices.Concat(s.Asked, o.Asked), s.lone || o.lone,
 	}
 }

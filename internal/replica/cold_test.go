@@ -185,6 +185,22 @@ func TestAServerThatHasJustComeBackIsHeardOnceItsLaptopsCanHaveFoundIt(t *testin
 	}
 }
 
+// The second server links to a voter only for moments.
+func TestColdVotersHearACampWithTwoServersAndALaptopThatIsOff(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []string{"a voter a\n", threeVoters} {
+		n := founded(t, voters+"server camp ridge\nspare camp ridge\ne41 laptop ridge\n")
+		n.run(20 * time.Second)
+		n.crash(n.machine("e41"))
+		for _, m := range n.hosts[:len(n.hosts)-3] {
+			n.crash(m)
+			m.cfg.Counter = commit.Counter{}
+			n.start(m)
+		}
+		n.mustCommit(n.hosts[0], "hq:1")
+	}
+}
+
 func TestAForceWaitsForAServerToNameItsLaptops(t *testing.T) {
 	t.Parallel()
 	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge off\n")

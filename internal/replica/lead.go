@@ -192,7 +192,7 @@ func (h host) Sites() []commit.Site {
 			s.Based = s.Based || !l.ToVoter() && l.Session.Offered().Commit > h.db.head()
 		}
 		if speaks && !status.Full && slices.Contains(s.Servers, h.label(l.Key.Name, l.Key.ID)) {
-			if l.lead.age < laptopsReturnIn {
+			if s.Steady = s.Steady || l.lead.age >= laptopsReturnIn; !s.Steady {
 				returning[l.Peer.Site] = max(returning[l.Peer.Site], status.Laptops)
 			}
 			s.Told = append(s.Told, l.Key.Name, census.WithKey(l.Key.Name, l.Key.ID)) // other voters may know more or fewer of that name
@@ -211,7 +211,7 @@ func (h host) Sites() []commit.Site {
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		s := sites[name]
 		laptops, returns := returning[name]
-		s.Name, s.Live, s.Early = name, live[name], returns && len(s.Asked) < max(len(s.Laptops), laptops)
+		s.Name, s.Live, s.Early = name, live[name], returns && !s.Steady && len(s.Asked) < max(len(s.Laptops), laptops)
 		list = append(list, s)
 	}
 	return list

@@ -33,3 +33,19 @@ def reboot():
     """Does to the stopped voters' counters what a reboot does."""
     for name in os.listdir(COUNTERS):
         os.remove(os.path.join(COUNTERS, name))
+
+
+def snapshot(voter):
+    voter.stop()
+    shutil.copytree(voter.home, voter.home + ".snapshot")
+    voter.start()
+
+
+def put_back(voter):
+    """Starts a voter cold from its snapshot."""
+    voter.stop()
+    shutil.rmtree(voter.home)
+    shutil.move(voter.home + ".snapshot", voter.home)
+    os.remove(voter.home + "/identity/instance")  # this file gives a copy away, but not a snapshot of the disk
+    reboot()
+    voter.start()

@@ -1,32 +1,22 @@
 """A laptop is enrolled for a camp after the voter's snapshot, and makes T-14 final while the camp's server is down. The only voter
 is put back, and rightly waits. The server and its link come back together, and the laptop is on throughout. Neither the voter nor the
 server knows of it, so the server is heard at once. With --control the server meets the laptop before its link comes back."""
-import os
-import shutil
-
 from _disks import CONTROL, Fleet, book, final, need, slot, tender, until, verdict
-from _voters import reboot
+from _voters import put_back, snapshot
 
 with Fleet() as fleet:
     hq, = fleet.voters(hq="office")
     post = fleet.enrol(hq, "post", "camp", "ridge")
     hq.commit(tender("T-14"))
     fleet.settle()
-    hq.stop()
-    shutil.copytree(hq.home, hq.home + ".snapshot")
-    hq.start()
+    snapshot(hq)
     fleet.settle()
     post.stop()
     laptop = fleet.enrol(hq, "lap", "laptop", "ridge")
     fleet.settle()
     first = laptop.commit(book("e41:1", slot("T-14")))
     fleet.cut([hq])
-    hq.stop()
-    shutil.rmtree(hq.home)
-    shutil.move(hq.home + ".snapshot", hq.home)
-    os.remove(hq.home + "/identity/instance")  # this file gives a copy away, but not a snapshot of the disk
-    reboot()
-    hq.start()
+    put_back(hq)
     need(not final(hq.write(book("h7:1", slot("T-14")), wait=10)), "the voter did not wait")
     link = {(post, hq), (hq, post)}
     if not CONTROL:
