@@ -13,8 +13,9 @@ const lossesMax = 64
 // one CLIENT. Otherwise the session must be told, since it lacks the place that a replica may have given the lost edit.
 type unanswered struct {
 	mu     sync.Mutex
-	losses int    // the calls with writes that have gone unanswered since the session was last told
-	client string // of their writes
+	losses int    // what the session must be told: one more than any lost call can have carried
+	told   int    // what it has been told, until a write with that is answered
+	client string // of the lost writes
 }
 
 // severalClients is no CLIENT, since no id has a space.
@@ -53,14 +54,15 @@ func (u *unanswered) sending(s *session, writes []Write) (done func(error)) {
 	tells := known > 0 && joinClients(u.client, client) == severalClients
 	if tells {
 		s.advance([]string{lossToken(known - 1)}, lossToken(known))
+		u.told = known
 	}
 	return func(err error) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if MayBeStored(err) {
-			u.losses, u.client = u.losses+1, joinClients(u.client, client)
+			u.losses, u.client = u.told+1, joinClients(u.client, client)
 		} else if err == nil && tells && u.losses == known {
-			u.losses, u.client = 0, ""
+			u.losses, u.told, u.client = 0, 0, ""
 		}
 	}
 }

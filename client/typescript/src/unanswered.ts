@@ -16,8 +16,9 @@ const clientOf = (write: Write & { id: string }): string => ("plan" in write && 
  * Otherwise the session must be told, since it lacks the place that a replica may have given the lost edit.
  */
 export class Unanswered {
-  #losses = 0; // the calls with writes that have gone unanswered since the session was last told
-  #clients: string[] = []; // of their writes, up to two
+  #losses = 0; // what the session must be told: one more than any lost call can have carried
+  #told = 0; // what it has been told, until a write with that is answered
+  #clients: string[] = []; // of the lost writes, up to two
 
   constructor(private readonly session: Session) {}
 
@@ -25,13 +26,16 @@ export class Unanswered {
     const allClients = () => [...new Set([...this.#clients, ...writes.map(clientOf)])];
     const known = this.#losses;
     const tells = known > 0 && allClients().length > 1;
-    if (tells) this.session.advance([lossToken(known - 1)], lossToken(known));
+    if (tells) {
+      this.session.advance([lossToken(known - 1)], lossToken(known));
+      this.#told = known;
+    }
     try {
       const answer = await send();
-      if (tells && this.#losses === known) [this.#losses, this.#clients] = [0, []];
+      if (tells && this.#losses === known) [this.#losses, this.#told, this.#clients] = [0, 0, []];
       return answer;
     } catch (error) {
-      if (!(error instanceof Failure) || error.mayBeStored) [this.#losses, this.#clients] = [this.#losses + 1, allClients().slice(0, 2)];
+      if (!(error instanceof Failure) || error.mayBeStored) [this.#losses, this.#clients] = [this.#told + 1, allClients().slice(0, 2)];
       throw error;
     }
   }

@@ -28,8 +28,9 @@ class Unanswered:
 
     def __init__(self, session: Session) -> None:
         self._session, self._lock = session, threading.Lock()
-        self._losses = 0  # the calls with writes that have gone unanswered since the session was last told
-        self._clients: set[str] = set()  # of their writes, up to two
+        self._losses = 0  # what the session must be told: one more than any lost call can have carried
+        self._told = 0  # what it has been told, until a write with that is answered
+        self._clients: set[str] = set()  # of the lost writes, up to two
 
     @contextmanager
     def sending(self, writes: Sequence[Mapping[str, Any]]) -> Iterator[None]:
@@ -39,13 +40,14 @@ class Unanswered:
             tells = known > 0 and len(clients | self._clients) > 1
             if tells:
                 self._session.advance([loss_token(known - 1)], loss_token(known))
+                self._told = known
         try:
             yield
         except BaseException as error:  # an interrupt loses the answer too
             if not isinstance(error, Failure) or error.may_be_stored:
                 with self._lock:
-                    self._losses, self._clients = self._losses + 1, set([*clients | self._clients][:2])
+                    self._losses, self._clients = self._told + 1, set([*clients | self._clients][:2])
             raise
         with self._lock:
             if tells and self._losses == known:
-                self._losses, self._clients = 0, set()
+                self._losses, self._told, self._clients = 0, 0, set()
