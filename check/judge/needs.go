@@ -20,6 +20,7 @@ type requestRow struct {
 	wants   []*want // One, or none once it is withdrawn. There are more only if the record leaves open which is true.
 	movedTo *ownedKey
 	words   []word
+	endedBy string // The book whose edit has last left it no want.
 }
 
 // word is a write that has counted. A release has cut the need at some minute, and any other has replaced it.
@@ -206,6 +207,15 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	numbered, made := s.owners[id].request.storedNumber() != "", status == "active" || status == "cancelled"
 	s.key = s.requestOf(id, s.Commit-1)
 	now, _ := s.bookAt(id, s.Commit)
+	wasLost := status == "refused" && s.lost[id] != nil && (!s.lost[id].givenUp || s.lost[id].endedBy == r) && !s.lost[id].maybeGivenUp
+	if r.author != was.owner && (status == "refused" && !wasLost || status == "diverted" && r.Cancel != nil) {
+		misses, sure := s.missesNeed(id)
+		if sure = sure && (!misses || s.lost[id] == nil || !s.lost[id].maybeGivenUp); misses && sure {
+			return false
+		}
+		s.unsure = s.unsure || !sure
+	}
+	doubted := s.unsure && r.author != was.owner
 	if open := s.openWants(s.key); now.owner != was.owner && (status != "refused" || len(open) > 0 && last(open).booking != id) {
 		return false
 	}
@@ -216,7 +226,6 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 		s.move(s.key, now)
 	}
 	open, isLost := s.openWants(s.key), s.bookings[id] == nil && s.lost[id] != nil && !s.lost[id].givenUp
-	wasLost := status == "refused" && s.lost[id] != nil && (!s.lost[id].givenUp || s.lost[id].endedBy == r) && !s.lost[id].maybeGivenUp
 	shown := s.Write == nil || s.Shown != nil && len(s.Shown.Slots) > 0
 	withPlan := s.Result.Cause == "not_chosen" && cause != s.Result.Cause
 	switch {
@@ -234,14 +243,28 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 		s.unsure = s.Write == nil
 		s.ask(id, cause)
 	case len(open) > 0 && shown && (status == "refused" && (cause == "unknown_booking" || withPlan) || status == "diverted" && (cause == "cancelled" || withPlan)):
-		s.unsure = s.Write == nil || last(open).unsure
+		s.unsure = doubted || s.Write == nil || last(open).unsure
 		s.ask(last(open).booking, last(open).cause)
 	case shown && status == "refused" && !isLost && (cause == "unknown_booking" || withPlan) && !s.lastSpokeOf(id) &&
 		s.owners[id].Result.Cause == "not_chosen" && len(s.ahead[id]) == 0:
-		s.unsure = s.Write == nil
+		s.unsure = doubted || s.Write == nil
 		s.ask(id, "not_chosen")
 	}
 	return len(open) > 0 && len(s.openWants(s.key)) == 0
+}
+
+// missesNeed says whether a dispatcher's edit of a book without a unit is no word, because the request is about another book by now.
+func (s *speech) missesNeed(id string) (misses, sure bool) {
+	row := cmp.Or(s.rows[s.key], &requestRow{})
+	listed := row.endedBy
+	if x := last(row.wants); x != nil {
+		listed = x.booking
+	}
+	sure = !slices.ContainsFunc(row.wants, func(x *want) bool { return x.unsure && (x.booking != id || listed != id) })
+	byHer := func(id string) bool {
+		return s.owners[id] != nil && s.owners[id].request != nil && s.owners[id].request.author == s.request.author
+	}
+	return listed != "" && listed != id && !(s.request.Cancel != nil && byHer(listed) && !byHer(id)), sure
 }
 
 // lastSpokeOf says whether the request's last word was about a book.
@@ -342,6 +365,7 @@ func (s *speech) cutAt(at record.Minute) {
 		rest = append(rest, &cut)
 	}
 	s.setWants(s.key, rest...)
+	s.row(s.key).endedBy = s.request.Booking()
 }
 
 // move takes a request to another key. A need that is open there stays.
@@ -354,6 +378,7 @@ func (s *speech) move(source, target ownedKey) {
 	}
 	s.setWants(source)
 	old, row := s.row(source), s.row(target)
+	old.endedBy = ""
 	old.movedTo, row.movedTo, row.words = &target, nil, slices.Concat(row.words, old.words)
 }
 
