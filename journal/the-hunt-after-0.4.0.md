@@ -29,6 +29,8 @@ Three new testers took those fixes again, at b775ce44, and found 18 bugs. Eight 
 | The rules and pay | 5 | An urgent edit passed a waiting write with one of level 6's checks. |
 | Trackers and the command line | 8 | A repeated cancel took back pay, which the fix had caused. |
 
+A sixth tester took the mends of the first two groups, and found six more. Three were made by those mends, and the likeliest stalled every cold start beside a camp with two servers. The mends of the last three groups, and of those six, have had no tester.
+
 So every group of fixes bred at least one bug, and most of those were in a new mechanism. No tester has yet taken a group and found nothing.
 
 ## What we got wrong
@@ -57,7 +59,7 @@ So every group of fixes bred at least one bug, and most of those were in a new m
 | [Waiting for answers](waiting-for-answers-not-for-timers.md) | A stop beside a slow disk can take a minute in place of 20 s. |
 | [A force names laptops](a-census-by-key.md) | Nearly every force needs `all:laptops`. |
 | [One budget for reads](one-budget-for-reads.md) | A long read can get 503, and an answer can lack a costly warning. |
-| [Urgent writes harm nobody](urgent-writes-harm-nobody.md) | 15.6% wait in place of 12.0%. Judging one behind 200,000 writes takes 10 to 20 ms in place of 0.4. |
+| [Urgent writes harm nobody](urgent-writes-harm-nobody.md) | 22.9% wait in place of 12.0%. Judging one behind 200,000 writes takes 10 to 20 ms in place of 0.4. |
 | [One list of keys](bugs/cold-voters-skipped-machines-that-could-have-commits.md) | A server or a removed voter that is gone holds up each cold start until it is revoked. A cold start takes up to 5 s longer if a laptop is off. |
 | [Writes check what was seen](writes-that-check-what-was-seen.md) | They need rules level 6. A covered fill of a withdrawn request loses its cover. |
 | A start waits for its links | A laptop that is alone serves reads 2 to 3 s later. |

@@ -8,88 +8,218 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 
 - [A backup that was not saved counted](a-backup-that-was-not-saved-counted.md)
 - [A batch waited a minute at a voter that was catching up](a-batch-waited-at-a-voter-that-was-catching-up.md)
+- [A busy client never returned to its first replica](a-busy-client-never-returned.md)
 - [A camp claims more of a shared backlog than its share](a-camp-claims-more-of-a-backlog-than-its-share.md)
 - [A camp gave up the sound writes behind a damaged one](a-camp-gave-up-the-writes-behind-a-gap.md)
 - [A camp revokes the token of a replacement that an office has enrolled](a-camp-revokes-the-token-of-a-replacement-from-an-office.md)
+- [A cancel ahead of its book dropped the hours that an amend had moved earlier](a-cancel-ahead-dropped-hours-that-an-amend-moved.md)
+- [After a carried file, a unit was paid that the crew never saw](a-carried-file-paid-a-unit-that-the-crew-never-saw.md)
+- [A client returned to a replica that lacked its waiting write](a-client-returned-to-a-replica-that-lacked-its-waiting-write.md)
 - [A copy of a home from before its first start forked the log](a-copy-from-before-the-first-start-forked-the-log.md)
+- [A covered amend that repeated its incident was lost as `filled`](a-covered-amend-was-lost-as-filled.md)
 - [A cut-off replica swept writes that had yet to commit](a-cut-off-replica-swept-writes-that-had-yet-to-commit.md)
+- [A cut-off voter exported worked hours under a tentative incident](a-cut-off-voter-exported-worked-hours-under-a-tentative-incident.md)
 - [A dark neighbour kept a camp from its own hold](a-dark-neighbour-kept-a-camp-from-its-own-hold.md)
+- [A release without a day cancelled a booking that had moved](a-dayless-release-cancelled-a-moved-booking.md)
 - [A disk without hard links ended a replica that was catching up](a-disk-without-hard-links-ended-a-replica.md)
+- [A dispatcher's repeat left worked hours unpaid](a-dispatchers-repeat-unpaid-worked-hours.md)
+- [A divert of two bookings gave both requests one place](a-divert-gave-two-requests-one-place.md)
+- [A divert took more than it had shown](a-divert-took-more-than-it-showed.md)
 - [A divert was rejected for hours that it had ended](a-divert-was-rejected-for-hours-that-it-had-ended.md)
+- [A dry run called shifts free that a duty limit refused](a-dry-run-knew-no-duty-limits.md)
 - [A failed read made a plan's condition false](a-failed-read-made-a-condition-false.md)
+- [A TypeScript failure carried another call's write](a-failure-carried-another-calls-write.md)
+- [A feed was refused everywhere after its office was lost](a-feed-was-refused-after-its-office-was-lost.md)
+- [A fill booked a request that was withdrawn, or its old hours](a-fill-booked-a-withdrawn-request.md)
+- [`fill` gave the unit that the crew's condition had ruled out](a-fill-ignored-the-crews-condition.md)
+- [A fill's check refused another name, and passed another kind](a-fills-check-compared-the-wrong-things.md)
 - [A force didn't name a laptop that was off](a-force-did-not-name-a-laptop-that-was-off.md)
 - [A force ignored the later commits of a replaced machine that was in reach](a-force-ignored-a-replaced-machine-in-reach.md)
+- [A force missed laptops that only their server knew](a-force-missed-laptops-that-only-their-server-knew.md)
 - [A force was refused for the primary that it had made](a-force-was-refused-for-its-own-primary.md)
 - [A handover could not finish if the heir took over 450 ms to acknowledge](a-handover-needed-its-heir-within-450-ms.md)
+- [A hub went from voter to voter on a thin link](a-hub-went-from-voter-to-voter-on-a-thin-link.md)
+- [A laptop revoked a seated voter](a-laptop-revoked-a-seated-voter.md)
 - [A laptop that was catching up covered a slot that its server had covered](a-laptop-that-was-catching-up-covered-a-covered-slot.md)
+- [A large plan had no room for its ticket](a-large-plan-had-no-room-for-its-ticket.md)
+- [A late commit changed a closed season's pay](a-late-commit-changed-a-closed-seasons-pay.md)
+- [A late put erased the mark of an outage](a-late-put-erased-the-mark-of-an-outage.md)
 - [A late stick left a dark camp with nothing final](a-late-stick-left-a-dark-camp-with-nothing-final.md)
 - [One start with a long site cut a laptop off for good](a-long-site-cut-a-laptop-off.md)
 - [A lost answer burnt a code and its name](a-lost-answer-burnt-a-code-and-its-name.md)
+- [An edit whose answer was lost superseded its session's next](a-lost-edit-superseded-the-next.md)
+- [A lost first answer was dated by its resend](a-lost-first-answer-was-dated-by-its-resend.md)
+- [A neighbour's steady link convicted an honest hub](a-neighbours-uptime-convicted-an-honest-hub.md)
+- [A new priority from a dark camp moved the fire back](a-new-priority-moved-the-fire-back.md)
 - [A notice overtook the backlog that its write waited behind](a-notice-overtook-the-backlog-that-its-write-waited-behind.md)
 - [A padded ticket made a write that no peer took](a-padded-ticket-cut-its-replica-off.md)
+- [A parked unit stayed recorded elsewhere](a-parked-unit-stayed-recorded-elsewhere.md)
+- [A pending plan stopped pay by steps that it never took](a-pending-plan-stopped-pay-by-steps-it-never-took.md)
 - [A plan took a unit past its duty limit](a-plan-took-a-unit-past-its-duty-limit.md)
+- [A power cut and one lost disk needed a force](a-power-cut-and-one-lost-disk-needed-a-force.md)
 - [A power cut brought back the wait for writes that had been given up](a-power-cut-brought-back-writes-that-were-given-up.md)
+- [A primary that lacked a request passed over a final cancel, or dropped worked hours](a-primary-without-a-body-passed-over-a-cancel.md)
+- [A refusal stood on a state that was too old to read](a-refusal-stood-on-a-state-too-old-to-read.md)
+- [A refused fill changed what its request asked for](a-refused-fill-changed-its-request.md)
 - [A refused force cost a voter the requests of some commits](a-refused-force-cost-a-voter-its-requests.md)
+- [A rejected plan left the old need of a book that another plan had lost](a-rejected-plan-left-a-steps-old-need.md)
+- [A release that was answered as rejected can end the pay](a-rejected-release-can-end-the-pay.md)
+- [A relief is not told of an incident from before its handover](a-relief-is-not-told-of-an-earlier-incident.md)
+- [A repeated release was paid until the repeat](a-repeated-release-was-paid-until-the-repeat.md)
 - [A repeated `voters remove` took out the successor](a-repeated-removal-took-out-the-successor.md)
 - [A replaced server gave a crew's name to another crew](a-replaced-server-gave-a-crews-name-away.md)
 - [A replica exited when its full disk was freed](a-replica-exited-when-its-disk-was-freed.md)
 - [A replica forgot a revocation, or never heard of it](a-replica-forgot-or-missed-a-revocation.md)
+- [A request that was entered twice was paid for two units](a-request-entered-twice-was-paid-for-two-units.md)
+- [A crew's request under a booking that lay in a dark camp was refused, and not listed](a-request-under-a-dark-bookings-id-was-not-listed.md)
+- [A resent release for later became a correction](a-resent-release-for-later-became-a-correction.md)
+- [A resent release was paid until the resend](a-resent-release-was-paid-until-the-resend.md)
+- [TypeScript took a reset for a write](a-reset-was-taken-for-a-write.md)
 - [A restart or a restore made a replica forget its lost writes](a-restart-or-a-restore-forgot-the-lost-writes.md)
 - [A restarted laptop refused what its server served](a-restarted-laptop-refused-what-its-server-served.md)
 - [A restore that was cut short got the advice for a damaged label](a-restore-that-was-cut-short-got-the-wrong-advice.md)
+- [A restored voter did not hear a truck that stood in a camp](a-restored-voter-did-not-hear-a-truck-in-a-camp.md)
 - [A revoked token got what it had waited for](a-revoked-token-got-what-it-had-waited-for.md)
 - [A scripted rolling restart stopped commits for 15 s beside a dormant hold](a-rolling-restart-waited-for-a-dormant-hold.md)
 - [A salvage at the first start after an upgrade dropped all notes](a-salvage-after-an-upgrade-dropped-the-notes.md)
+- [A second calendar kept a moved booking](a-second-calendar-kept-a-moved-booking.md)
+- [A second copy of a revoked write decided pay](a-second-copy-of-a-revoked-write-decided-pay.md)
+- [A server spoke for its camp before it had met its laptops](a-server-spoke-before-it-had-met-its-laptops.md)
 - [A server that booted in an outage passed its hold over for a minute](a-server-that-booted-in-an-outage-passed-its-hold-over.md)
+- [A burst left a session too large to join](a-session-too-large-to-join.md)
+- [A shift that was imported twice came back after its cancel](a-shift-planned-twice-came-back.md)
 - [A primary with a slow disk gave up on its own handover](a-slow-primary-gave-up-on-its-own-handover.md)
 - [A spare code enrolled a revoked truck again](a-spare-code-enrolled-a-revoked-truck.md)
+- [A column called Speed (km/h) was not read](a-speed-column-was-not-read.md)
 - [A start on a full disk hung](a-start-on-a-full-disk-hung.md)
+- [A stolen server that was revoked in its dark camp kept its token](a-stolen-server-kept-its-token.md)
+- [A stream missed the commits that were made while it opened](a-stream-missed-commits-while-it-opened.md)
+- [A stream that was opened after two writes missed the first one's result](a-stream-missed-its-clients-earlier-result.md)
+- [A stream swallowed a 410, and missed its own results](a-stream-swallowed-a-410.md)
+- [A stream that opened slowly twice missed commits](a-stream-that-opened-slowly-twice-missed-commits.md)
+- [A suggested divert was refused](a-suggested-divert-was-refused.md)
 - [A suspended primary took old word of a camp for fresh](a-suspended-primary-took-old-word-for-fresh.md)
 - [A ticked list revoked those who stay](a-ticked-list-revoked-those-who-stay.md)
+- [A crew was told of dispatch's own edit, and never heard that it was lost](a-told-of-ones-own-edit-recorded-nothing.md)
 - [A truck served its old state while its link opened](a-truck-served-its-old-state-while-its-link-opened.md)
+- [A unit in two spellings was paid twice](a-unit-in-two-spellings-was-paid-twice.md)
 - [The age of a view had no bound](a-views-age-had-no-bound.md)
+- [A plan's step was called unknown while it waited](a-waiting-step-was-called-unknown.md)
+- [A duty limit's warning forgot the hours that were flown under a lost booking](a-warning-forgot-the-hours-of-a-lost-booking.md)
 - [A wiped replica missed only its last write](a-wiped-replica-missed-only-its-last-write.md)
+- [A write passed a duty limit with hours that it was not shown](a-write-passed-a-limit-with-hours-that-it-was-not-shown.md)
 - [A write that rested on a lost one got no result](a-write-that-rested-on-a-lost-one-got-no-result.md)
 - [Lists that nobody waited for held up trackers and event streams](abandoned-lists-held-up-trackers-and-streams.md)
+- [Two commands gave advice that could not be followed](advice-that-could-not-be-followed.md)
+- [The advice to say "today" released all of a later booking](advice-to-say-today-released-a-later-booking.md)
+- [An amend of a book that was rejected with its plan was not listed as unfilled](an-amend-of-a-rejected-plans-book-was-not-listed.md)
+- [An amend of work that had begun was rejected for a duty limit](an-amend-of-begun-work-was-over-the-limit.md)
+- [An archive ended the open streams at a camp](an-archive-ended-open-streams.md)
+- [An earlier edit of dispatch undid the crew's later one, in the timesheet](an-earlier-edit-of-dispatch-undid-the-crews-own.md)
+- [A dispatcher's edit of a refused book changed a need that she had not seen](an-edit-of-a-refused-book-changed-a-newer-need.md)
+- [An `else` in the settings moved an amended booking](an-else-in-the-settings-moved-an-amend.md)
+- [An import revived a broken unit if its user had only read elsewhere](an-import-after-a-read-revived-a-unit.md)
+- [An import rewrote what its user had not changed](an-import-rewrote-what-it-had-not-changed.md)
 - [An old carried file ended a restored camp's wait](an-old-carried-file-ended-a-restored-camps-wait.md)
 - [An old laptop answered a force for its replacement](an-old-laptop-answered-a-force-for-its-replacement.md)
+- [An old machine hid its dark replacement from the list of replicas](an-old-machine-hid-its-replacement-from-the-list.md)
 - [An old machine passed for its own replacement](an-old-machine-passed-for-its-own-replacement.md)
+- [An older report replaced a later one](an-older-report-replaced-a-later-one.md)
 - [An urgent book cost another crew its unit](an-urgent-book-cost-another-crew-its-unit.md)
+- [An urgent book of a cancelled slot cost a third crew another unit](an-urgent-book-of-a-cancelled-slot-cost-a-third-crew.md)
 - [An urgent book passed a duty limit](an-urgent-book-passed-a-duty-limit.md)
+- [An urgent book used hours of a unit that its camp had since taken from under the limit](an-urgent-book-passed-a-limit-that-was-about-to-be-lifted.md)
+- [An urgent book passed an outage in hours that were over](an-urgent-book-passed-an-outage-in-past-hours.md)
+- [An urgent book took a request that a waiting book had named by an id](an-urgent-book-took-a-request-that-was-named-by-an-id.md)
 - [An urgent book took a waiting booking's request](an-urgent-book-took-a-waiting-bookings-request.md)
+- [An urgent book was rejected for a slot that it got only by going ahead](an-urgent-book-tripped-over-its-own-need.md)
 - [An urgent divert of a hold took a covered slot](an-urgent-divert-of-a-hold-took-a-covered-slot.md)
+- [An urgent edit made a waiting write fail its check](an-urgent-edit-failed-a-waiting-writes-check.md)
 - [An urgent rebooking was rejected for want of rights](an-urgent-rebooking-was-rejected-for-want-of-rights.md)
 - [An urgent search got a broken unit](an-urgent-search-got-a-broken-unit.md)
+- [An urgent search got a unit that its camp had moved or changed](an-urgent-search-got-a-unit-that-its-camp-had-changed.md)
+- [`audit` skipped commits of this release as an earlier one's](audit-skipped-commits-of-this-release.md)
+- [Bad reports stopped the feed, or went unnamed](bad-reports-stopped-the-feed-or-went-unnamed.md)
 - [Bookings that were taken on a stand-in folder vanished without an alarm](bookings-on-a-stand-in-folder-vanished.md)
+- [Two dispatchers cancelled both halves of a double](both-halves-of-a-double-were-cancelled.md)
+- [Bulk actions gave no warnings](bulk-actions-gave-no-warnings.md)
+- [`cancel` named another incident's booking as a refill](cancel-named-another-incidents-booking-as-a-refill.md)
+- [`cancel` of a refilled loss said "applied", and freed nothing](cancel-of-a-refilled-loss-freed-nothing.md)
 - [Cold voters skipped a camp whose server was being replaced](cold-voters-skipped-a-camp-whose-server-was-being-replaced.md)
+- [Cold voters skipped machines that could have had commits](cold-voters-skipped-machines-that-could-have-commits.md)
 - [Cold voters skipped the office of a removed voter](cold-voters-skipped-the-office-of-a-removed-voter.md)
 - [Copies of a disk image joined with one key](copies-of-an-image-joined-with-one-key.md)
 - [Damage in one place lost acknowledged writes](damage-in-one-place-lost-waiting-writes.md)
+- [`cancel --incident` cancelled another incident's booking](ending-an-incident-cancelled-anothers-booking.md)
+- [`cancel --incident` pointed to a list that lacks a lost cancel](ending-an-incident-pointed-to-the-wrong-list.md)
 - [Final results rested on one disk, though there were other voters](final-results-rested-on-one-disk.md)
 - [Each handover at a dark camp took 0.7 GB](handover-unpacked-the-whole-backlog.md)
+- [An import refused spare columns, and lost a row between stray quotes](import-tripped-over-spare-columns-and-quotes.md)
+- [Importing the map grounded a unit for good](importing-the-map-grounded-a-unit.md)
+- [`cancel --keeping` missed a change that was made before the command](keeping-missed-a-change-before-the-command.md)
 - [Later writes passed those behind a gap, and were covered in their place](later-writes-passed-those-behind-a-gap.md)
 - [Lists of people and trucks lacked the importer's guards](lists-of-people-and-trucks-lacked-the-importers-guards.md)
+- [Long waits ended early](long-waits-ended-early.md)
 - [One refused search with many tags broke a camp's link for good](many-tags-broke-a-camps-link.md)
-- [Three needless waits after a voter's start (open)](needless-waits-after-a-voters-start.md)
+- [Three needless waits after a voter's start (two are open)](needless-waits-after-a-voters-start.md)
 - [Odd incident names made dispatch's lists stop bookings](odd-incident-names-stopped-bookings.md)
 - [One booking that was handed on often took gigabytes](one-booking-handed-on-took-gigabytes.md)
 - [One crew's condition took the offers away from dispatch](one-crews-condition-took-the-offers.md)
+- [Only the command line guarded the commit group](only-the-command-line-guarded-the-commit-group.md)
 - [An open-ended booking hid a far one from lists](open-ended-booking-hid-a-far-one.md)
 - [One open page walked through all service windows under the lock](open-page-walked-all-service-windows.md)
 - [Overruled proposals hid a camp's commits from cold voters](overruled-proposals-hid-a-camps-commits-from-cold-voters.md)
+- [A loss after Replace did not say who had booked first](page-a-loss-after-replace-named-nobody.md)
+- [A booking whose answer was lost had two cards](page-a-lost-answer-made-two-cards.md)
+- [A clock that was slow for a while dated a waiting edit too early](page-a-slow-clock-dated-an-edit-too-early.md)
+- [A tab said "Not saved yet" of a final booking](page-a-tab-called-a-final-booking-unsaved.md)
+- [An outage of one hour was told, and replaced, as the whole shift](page-an-outage-was-told-as-the-whole-shift.md)
+- [Apply and "Days in a row" gave no warnings](page-bulk-bookings-had-no-warnings.md)
+- [Choose for part of a loss dropped the other hours](page-choose-dropped-hours.md)
+- [The page's copies of three rules had drifted](page-copies-of-the-rules-had-drifted.md)
+- [Escape in a question sent the booking](page-escape-sent-a-booking.md)
+- [Editing From moved Until for good](page-from-dragged-until-along.md)
+- [A crew that kept half of a double was told that it had nothing](page-half-of-a-double-was-told-as-nothing.md)
+- [The history gave an id for a crew, and called a Replace that worked a failure](page-history-had-ids-and-false-failures.md)
+- [Registering an incident on the page erased another site's priority](page-registering-erased-a-priority.md)
+- [A repeated search, or a repeated booking that had got its fallback, was not questioned](page-repeats-were-not-questioned.md)
+- [Replace kept the old unit for the hours of an added one](page-replace-ignored-an-added-unit.md)
+- [Small faults of the page](page-small-faults.md)
+- [The page's handover called a change of crew a change of details](page-the-handover-hid-a-change-of-crew.md)
+- [Unfilled ticked its rows again, and kept old messages](page-unfilled-forgot-its-ticks.md)
+- [The page's tools acted on rows that had changed](page-wrote-back-what-it-had-read.md)
 - [Reads began before a neighbour's backlog had come](reads-began-before-a-neighbours-backlog-had-come.md)
 - [`reclaim` marked a folder that was not there](reclaim-marked-a-folder-that-was-not-there.md)
 - [Replacing one of three voters made two offices for a moment](replacing-a-voter-made-two-offices.md)
+- [`retire` failed when its replica forgot a season meanwhile](retire-failed-when-a-season-was-forgotten.md)
 - [`retire` passed a replica that knew of lost writes](retire-passed-a-replica-that-had-lost-writes.md)
+- [Settings for booking changed an edit](settings-for-booking-changed-an-edit.md)
 - [One search with a slow condition froze a replica](slow-condition-froze-a-replica.md)
 - [Snapshots of most voters forked the log while a camp was dark](snapshots-of-most-voters-forked-the-log.md)
 - [`status` counted on a voter whose disk hung](status-counted-on-a-voter-whose-disk-hung.md)
+- [`status` miscounted the camps' consents after an office had rebooted](status-miscounted-the-camps-consents.md)
 - [The census went by names, in two lists](the-census-went-by-names.md)
 - [The counter outlasts a rollback (open)](the-counter-outlasts-a-rollback.md)
+- [The description of `/v1/positions` forbade what the route took](the-description-of-positions-forbade-what-it-took.md)
 - [The handover failed while a backlog committed](the-handover-failed-while-a-backlog-committed.md)
+- [The handover hid erased hours, withdrawals and former crews](the-handover-hid-erasures-and-withdrawals.md)
+- [The handover named one unit for all lost fills](the-handover-named-one-unit-for-all-lost-fills.md)
+- [The libraries forgot a lost edit, or took it for another CLIENT's](the-libraries-forgot-a-lost-edit.md)
+- [The map kept a report over a correction](the-map-kept-a-report-over-a-correction.md)
+- [The mark forgot waiting writes after a stand-in folder](the-mark-forgot-writes-after-a-stand-in-folder.md)
 - [A start spent the reserve on the shelf](the-shelf-spent-the-reserve.md)
+- [The stream of changes was silent about tellings and priorities](the-stream-of-changes-missed-tellings.md)
+- [The stream of changes missed that one had become past](the-stream-of-changes-missed-that-one-was-past.md)
+- [The timesheet of a mistyped name was empty](the-timesheet-of-a-mistyped-name-was-empty.md)
+- [The timesheet's rows did not add up to their total](the-timesheets-rows-did-not-add-up.md)
+- [The timesheet's warning came from a camp](the-timesheets-warning-came-from-a-camp.md)
+- [The trackers' mends broke sound feeds](the-trackers-mends-broke-sound-feeds.md)
 - [`token list` called a working token revoked](token-list-called-a-working-token-revoked.md)
+- [`unfilled` had its own idea of what is free](unfilled-had-its-own-idea-of-what-is-free.md)
 - [The look for warnings delayed the answer `booked`](warnings-delayed-the-answer.md)
+- [`watch --seen` acknowledged labels that it never printed](watch-acknowledged-labels-that-it-never-printed.md)
+- [`watch --seen` acknowledged the labels of a refilled booking unprinted](watch-acknowledged-the-labels-of-a-refilled-booking.md)
+- [Withdrawing a diverted request cancelled a live booking](withdrawing-a-diverted-request-cancelled-a-live-booking.md)
 
 ## Since 28fc2a94
 
