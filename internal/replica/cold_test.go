@@ -233,6 +233,22 @@ func TestAServerNamesItsLaptopsAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAServerRemembersThatALaptopHasRetired(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\ne41 laptop ridge\n")
+	m, laptop := n.machine("server"), n.machine("e41")
+	n.run(20 * time.Second)
+	laptop.step(Call(func(sv *Service) error { sv.Retire(); return nil }))
+	n.run(6 * time.Second)
+	n.crash(laptop)
+	must(m.Tail.Flush())
+	n.crash(m)
+	n.start(m)
+	if n.run(5 * time.Second); len(m.census.Laptops()) != 0 {
+		t.Errorf("it would have a force name %+v", m.census.Laptops())
+	}
+}
+
 func TestColdVotersWaitForARetiredServerOnlyIfItHasRunAgain(t *testing.T) {
 	t.Parallel()
 	n := founded(t, "a voter a\nserver camp ridge\n")

@@ -6,6 +6,8 @@
 
 **Cause.** Only voters saved their census, so a restarted server reported only the laptops that had linked since. And a voter that hears of two namesakes from their server takes the one that was heard last for the replacement.
 
-**Fix.** A server saves its census when that gains a key. A force names every laptop's key that is neither revoked nor retired, whether or not it seems replaced.
+**Fix.** A server saves its census when that gains a key or a retirement. A force names every laptop's key that is neither revoked nor retired, whether or not it seems replaced.
 
 **Tests.** `TestAServerNamesItsLaptopsAfterARestart` and `TestAForceNamesBothOfTwoLaptopsThatItHearsOfFromTheirServer`.
+
+At first it saved no retirement. `TestOperationsGuide` then failed once in about 17 runs, when a force named a retired laptop. We infer that the only voter that was left had joined moments before, and had heard of that laptop only from its restarted server. `TestAServerRemembersThatALaptopHasRetired` shows the server's part.

@@ -48,7 +48,7 @@ type Census struct {
 	moves      uint64         // counts their changes in commits and tentative writes
 	takenAt    time.Duration
 
-	misleads  bool // the note lacks one of them, or has it at too high a level
+	misleads  bool // the note lacks one of them or its retirement, or has it at too high a level
 	savedNews uint64
 	savedAt   time.Duration
 

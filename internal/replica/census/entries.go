@@ -122,7 +122,7 @@ func (c *Census) note(by string, r wire.Report, from source) *entry {
 		if old.Commit != e.Commit || old.Tentative != e.Tentative || old.Oldest != e.Oldest || old.Troubles != e.Troubles {
 			c.moves++
 		}
-		c.misleads = c.misleads || old.Name == "" || e.Level < e.savedLevel
+		c.misleads = c.misleads || old.Name == "" || e.Level < e.savedLevel || old.Retired != e.Retired
 	}
 	if e.Truck && (later || news) {
 		c.truckChanged(n, e, news || old.Troubles != e.Troubles, from)
