@@ -33,6 +33,14 @@ A sixth tester took the mends of the first two groups, and found six more. Three
 
 So every group of fixes bred at least one bug, and most of those were in a new mechanism. No tester has yet taken a group and found nothing.
 
+These checks ran on the way:
+
+| Check | Commit | Result |
+|-|-|-|
+| Damage in one place, 500 seeds | 8586ceb1 | All passed. |
+| 300 new seeds each with `--offices`, `--rebuild` and `--trucks` | 39164aec | One, none and two failed. One of the last two is mended, and the others are known issues. |
+| `check/run --short`, seed 756315 | c8c643c7 | Two violations of "a session's last word stands", both about one booking. Its releases 95 and 96x were superseded by the later 98, which had committed first. We suspect the judge, and have not shown that. |
+
 ## What we got wrong
 
 **We mended a list case by case.** Three mends in turn each added a kind of machine to those that cold voters await, and testers found four more kinds. [One list of keys](bugs/cold-voters-skipped-machines-that-could-have-commits.md) took the place of those cases, in fewer lines.
